@@ -11,10 +11,10 @@ import typer
 
 from rookfl.core.config import JobConfig
 from rookfl.core.records.quality import ALL_DEVICES
+from tests.state_machine.invited_fleet import JOB_ID
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import create_job
 from tests.state_machine.steered_fleet import LeavingFleet
-from tests.state_machine.test_invited_rounds import JOB_ID
-from tests.state_machine.test_regressions import run_scenario
 
 # The first periodic check starts at version 20, and the second at 40.
 _FIRST_VERSION, _LAST_VERSION = 10, 40

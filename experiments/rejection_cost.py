@@ -9,8 +9,8 @@ from msgspec import UNSET, structs
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.device import CheckIn, Rejection
 from rookfl.protocol.errors import RetryableError
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG, create_job
-from tests.state_machine.test_regressions import run_scenario
 
 DEVICE_COUNT, PASS_COUNT = 500, 100
 CONFIGS = {

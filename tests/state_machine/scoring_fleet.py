@@ -18,7 +18,7 @@ from rookfl.protocol.device import (
 )
 from rookfl.protocol.errors import JobFinishedError, ProtocolError
 from tests.state_machine.devices import SlowBody
-from tests.state_machine.test_evaluation_cohorts import ENTRY_ID, EvaluatingFleet
+from tests.state_machine.evaluating_fleet import ENTRY_ID, EvaluatingFleet
 
 DEVICE_COUNTS = {"en": 60, "es": 50, "hi": 40}
 _MEAN_LOSSES = {"en": 1, "es": 2, "hi": 4}

@@ -21,8 +21,8 @@ from rookfl.protocol.device import (
 )
 from rookfl.protocol.errors import ProtocolError
 from tests.state_machine.devices import SlowBody
-from tests.state_machine.test_invited_rounds import JOB_ID, Fleet
-from tests.state_machine.test_round_gap import BODY
+from tests.state_machine.invited_fleet import JOB_ID, Fleet
+from tests.state_machine.single_round import BODY
 
 
 class SteeredFleet(Fleet):

@@ -7,7 +7,7 @@ import pytest
 from rookfl.coordinator.leader.closing import RoundCloser
 from rookfl.storage.state import records
 from tests.state_machine.environment import Connection, decode_snapshot
-from tests.state_machine.test_invited_rounds import JOB_ID, Fleet, run_fleet
+from tests.state_machine.invited_fleet import JOB_ID, Fleet, run_fleet
 
 DEVICE_COUNT = 100
 

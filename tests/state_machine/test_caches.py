@@ -4,8 +4,8 @@ import asyncio
 
 from rookfl.tensors import compute_digest
 from tests.state_machine.devices import JOB_ID, Device, History
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import DEVICE_COUNT
-from tests.state_machine.test_regressions import run_scenario
 
 
 def test_old_versions_are_evicted_and_still_served():

@@ -12,8 +12,8 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import JOB_PREFIX
 from tests.state_machine.devices import JOB_ID, Device, History
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS
+from tests.state_machine.scenarios import get_leader_host, run_scenario
 from tests.state_machine.schedule import DEVICE_COUNT
-from tests.state_machine.test_regressions import get_leader_host, run_scenario
 
 TRANSACTION_SECONDS = 0.2
 QUEUED_COMMIT_COUNT = 4

@@ -12,7 +12,7 @@ from rookfl.protocol.device import CheckIn
 from rookfl.tensors import encode_tensors
 from tests.state_machine import schedule
 from tests.state_machine.devices import JOB_ID, SlowBody
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.scenarios import run_scenario
 
 PARAMETER_COUNT = 2**15
 BODY = encode_tensors({"weights": np.ones(PARAMETER_COUNT, np.float32)})

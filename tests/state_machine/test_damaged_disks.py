@@ -9,9 +9,9 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.node.peers import AwaitCatchUp
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
+from tests.state_machine.concurrent_jobs import run_jobs, wait_for_versions
 from tests.state_machine.devices import JOB_ID
-from tests.state_machine.test_isolation import run_jobs, wait_for_versions
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.scenarios import run_scenario
 
 JOB_KEY, VERSION_KEY = records.JOB_PREFIX + JOB_ID, records.format_version_key(JOB_ID, 1)
 SCRUB_SECONDS = 60

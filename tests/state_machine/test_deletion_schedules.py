@@ -1,10 +1,8 @@
 """A job is deleted and created again while devices train, nodes fail and messages arrive late."""
 
 import asyncio
-import contextlib
 import itertools
 
-import numpy as np
 import pytest
 from msgspec import structs
 
@@ -12,35 +10,13 @@ from rookfl.aggregator.checkin.handler import Target
 from rookfl.core.config import RetentionConfig
 from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.device import CheckIn, Pending, Rejection
-from rookfl.protocol.errors import RefusalError, RetryableError
 from tests.state_machine import faults
-from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
+from tests.state_machine.deletion_steps import MODEL, run_command, run_device
+from tests.state_machine.devices import JOB_ID, History
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG, DEVICE_COUNT
-from tests.state_machine.test_regressions import run_scenario
 
-MODEL = {"weights": np.zeros(PARAMETER_COUNT, np.float32)}
 RETAINING_CONFIG = structs.replace(CONFIG, retention=RetentionConfig(4, 1), max_version=7)
-
-
-async def run_device(environment, history, device_id):
-    while True:
-        with contextlib.suppress(RefusalError):
-            await Device(environment, history, device_id).run()
-        await asyncio.sleep(0.3)
-
-
-async def run_command(environment, component, name, *arguments):
-    if name in ("release_version", "extend_rollout", "withdraw_release"):
-        arguments = *arguments, "operator"
-    while True:
-        host = environment.rng.choice(environment.get_hosts("coordinator"))
-        if host.service and not host.process.is_killed:
-            task = host.process.spawn(getattr(getattr(host.service, component), name)(*arguments))
-            await asyncio.wait([task], timeout=10)
-            if not task.cancel():
-                with contextlib.suppress(RetryableError):
-                    return task.result()
-        await asyncio.sleep(0.3)
 
 
 @pytest.mark.parametrize("seed", range(12))

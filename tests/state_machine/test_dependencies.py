@@ -6,36 +6,21 @@ import contextlib
 import pytest
 from msgspec import structs
 
-from rookfl.core.config import JobConfig, RetentionConfig
+from rookfl.core.config import RetentionConfig
 from rookfl.core.rounds import gate_candidates
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.protocol.operator import NewRelease, Withdrawal
 from rookfl.storage.state import records
+from tests.state_machine.deletion_steps import run_command, run_device
+from tests.state_machine.dependent_jobs import create_job, delete_job, read_jobs, stop_job
 from tests.state_machine.devices import JOB_ID, History
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG, PRIVATE_CONFIG
-from tests.state_machine.test_deletion_schedules import MODEL, run_command, run_device
-from tests.state_machine.test_regressions import run_scenario
 
 ROUTED_CONFIG = structs.replace(CONFIG, targeting=TargetingConfig(entry_job=JOB_ID))
 OTHER_ID = "other"
-
-
-async def create_job(environment, job_id, config: JobConfig = CONFIG):
-    await run_command(environment, "commands", "create_job", job_id, config, MODEL)
-
-
-async def stop_job(environment, job_id):
-    await run_command(environment, "commands", "set_state", job_id, "stop", "stopped")
-
-
-async def delete_job(environment, job_id):
-    await run_command(environment, "retention", "delete_job", job_id, "delete")
-
-
-async def read_jobs(environment):
-    return (await environment.get_hosts("coordinator")[0].view.read()).jobs
 
 
 @pytest.mark.parametrize("source_id", [JOB_ID, OTHER_ID])

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.scenarios import run_scenario
 
 
 async def measure_read(view, is_deferrable):

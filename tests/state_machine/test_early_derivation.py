@@ -14,19 +14,19 @@ from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.records.rounds import Phase
 from rookfl.node import peers
 from rookfl.protocol.errors import RefusalError, UnavailableError
+from tests.state_machine.budgeted_fleet import kill_leader
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
 from tests.state_machine.environment import Connection
-from tests.state_machine.schedule import DEVICE_COUNT, Observer, run_schedule
-from tests.state_machine.test_invited_rounds import CONFIG, run_fleet
-from tests.state_machine.test_reduction import (
+from tests.state_machine.invited_fleet import run_fleet
+from tests.state_machine.reduction_faults import (
     keep_reply,
     publish_versions,
     refuse_request,
     withhold_reply,
 )
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_gap import open_round
-from tests.state_machine.test_time_budget import kill_leader
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.schedule import CONFIG, DEVICE_COUNT, Observer, run_schedule
+from tests.state_machine.single_round import open_round
 
 SCHEDULE_COUNT = 100
 BATCH_SIZE = 25

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 
 from rookfl.node.peers import GetCheckpoint, PutCheckpoint
+from tests.state_machine.deletion_steps import run_command, run_device
+from tests.state_machine.dependent_jobs import create_job, delete_job, read_jobs, stop_job
 from tests.state_machine.devices import JOB_ID, History
 from tests.state_machine.environment import Connection
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import PRIVATE_CONFIG
-from tests.state_machine.test_deletion_schedules import run_command, run_device
-from tests.state_machine.test_dependencies import create_job, delete_job, read_jobs, stop_job
-from tests.state_machine.test_regressions import run_scenario
 
 
 def start_devices(environment, job_id):

@@ -1,56 +1,28 @@
 """An evaluation's selection after restarts of its nodes, on the virtual clock."""
 
 import asyncio
-import random
 
 import pytest
 
-from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import read_evaluation
-from tests.state_machine.schedule import CONFIG, create_job
-from tests.state_machine.scoring_fleet import ScoringFleet
-from tests.state_machine.test_evaluation_cohorts import ENTRY_ID, OTHER_ID, SPANISH_TARGETING
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_survival import (
+from tests.state_machine.evaluating_fleet import ENTRY_ID, OTHER_ID, SPANISH_TARGETING
+from tests.state_machine.evaluation_steps import (
+    add_devices,
+    create_paused_entry,
+    restart_aggregators,
+    run_evaluation,
+    run_scoring_fleet,
+)
+from tests.state_machine.round_steps import (
     JOB_ID,
     get_leader,
     read_snapshot,
     restart_hosts,
-    wait_until,
 )
-from tests.state_machine.test_selection_timeout import WAITING_CONFIG, start_devices
-
-
-def run_scoring_fleet(check_fleet):
-    async def check_cluster(environment):
-        await check_fleet(ScoringFleet(environment, random.Random(0)))
-
-    run_scenario(check_cluster, 3000)
-
-
-def add_devices(fleet, count, locale):
-    fleet.add_group(count, locale, encodings=(MASKED_ENCODING, MASKED_EXACT_ENCODING))
-    fleet.base_losses[locale] = {f"{locale}/{index}": 1 for index in range(count)}
-
-
-async def create_paused_entry(fleet, **settings):
-    await fleet.create_job(ENTRY_ID, 20, **settings)
-    await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
-
-
-async def restart_aggregators(fleet, count=None):
-    for host in fleet.environment.get_hosts("aggregator")[:count]:
-        await restart_hosts(fleet.environment, [host])
-
-
-async def run_evaluation(fleet, number=1, expected_state="completed"):
-    await fleet.start_evaluation(ENTRY_ID, str(number))
-    view = fleet.environment.get_hosts("coordinator")[0].view
-    await wait_until(lambda: not view.snapshot.jobs[ENTRY_ID].pending_evaluations)
-    evaluation = await read_evaluation(view.store, await view.read_job(ENTRY_ID), number)
-    assert evaluation.state == expected_state
-    return evaluation
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.schedule import CONFIG, create_job
+from tests.state_machine.waiting_devices import WAITING_CONFIG, start_devices
 
 
 @pytest.mark.parametrize("restarts_first", [False, True])

@@ -11,8 +11,8 @@ from rookfl.core.devices import selection
 from rookfl.node import peers
 from rookfl.protocol.device import Assignment, CheckIn, Rejection
 from tests.state_machine.environment import Connection
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG
-from tests.state_machine.test_regressions import run_scenario
 
 JOB_ID = "paced"
 PAIR_COUNT = 100

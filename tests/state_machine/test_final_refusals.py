@@ -7,7 +7,7 @@ import pytest
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.scenarios import run_scenario
 
 
 @pytest.mark.parametrize(

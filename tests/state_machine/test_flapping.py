@@ -9,7 +9,7 @@ from rookfl.core.rounds.nodes import Node
 from rookfl.node.health.monitor import HealthMonitor
 from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
-from tests.state_machine.test_regressions import get_leader_host, run_scenario, run_slow_commits
+from tests.state_machine.scenarios import get_leader_host, run_scenario, run_slow_commits
 
 
 def start_monitor(host):

@@ -15,21 +15,21 @@ from rookfl.core.records.quality import UNCOUNTED_GROUP
 from rookfl.core.records.releases import Gate
 from rookfl.protocol.device import CheckIn
 from rookfl.storage.state.records import format_fleet_key
-from tests.state_machine.test_evaluation_cohorts import (
+from tests.state_machine.evaluating_fleet import (
     ENTRY_ID,
     OTHER_ID,
     SPANISH_TARGETING,
     get_fleet_sample,
 )
-from tests.state_machine.test_evaluation_restarts import (
+from tests.state_machine.evaluation_steps import (
+    GateOperator,
     add_devices,
     create_paused_entry,
     restart_aggregators,
     run_evaluation,
     run_scoring_fleet,
 )
-from tests.state_machine.test_evaluation_verdicts import GateOperator
-from tests.state_machine.test_round_survival import get_leader, restart_hosts
+from tests.state_machine.round_steps import get_leader, restart_hosts
 
 SPANISH_FAILURE, UNKNOWN_FAILURE = "locale=es has 50.0% of the fleet", "groups are unknown"
 WINDOW_SECONDS = 180

@@ -9,7 +9,7 @@ from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.storage.state.local_status import LocalStatus
 from testkit.formats import downgrade_config
-from tests.state_machine.test_invited_rounds import JOB_ID, PIPELINED_CONFIG, run_fleet
+from tests.state_machine.invited_fleet import JOB_ID, PIPELINED_CONFIG, run_fleet
 
 
 @pytest.fixture

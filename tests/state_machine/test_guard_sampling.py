@@ -5,10 +5,10 @@ import itertools
 
 from rookfl.core.config import JobConfig, TargetingConfig
 from rookfl.protocol.device import Assignment, CheckIn
+from tests.state_machine.invited_fleet import JOB_ID
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import create_job
 from tests.state_machine.steered_fleet import LeavingFleet
-from tests.state_machine.test_invited_rounds import JOB_ID
-from tests.state_machine.test_regressions import run_scenario
 
 COHORT_SIZE = 40
 

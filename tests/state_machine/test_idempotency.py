@@ -11,10 +11,10 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state import records
+from tests.state_machine.deletion_steps import MODEL, run_command
 from tests.state_machine.devices import JOB_ID
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG
-from tests.state_machine.test_deletion_schedules import MODEL, run_command
-from tests.state_machine.test_regressions import run_scenario
 
 # Each succeeds after those before it. The last item is the argument.
 COMMANDS = [

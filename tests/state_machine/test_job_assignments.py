@@ -7,14 +7,14 @@ from msgspec import structs
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.storage.state.snapshot import Snapshot
 from tests.state_machine.environment import Connection
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_survival import (
+from tests.state_machine.round_steps import (
     JOB_ID,
     assert_round_publishes,
     open_round,
     read_snapshot,
     upload_updates,
 )
+from tests.state_machine.scenarios import run_scenario
 
 UNASSIGNED_NAME = "aggregator-1"
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from rookfl.storage.state import records
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.scenarios import run_scenario
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

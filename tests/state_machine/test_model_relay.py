@@ -11,9 +11,10 @@ from rookfl.tensors import compute_digest
 from tests.state_machine import environment as environment_module
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import Connection
-from tests.state_machine.test_invited_rounds import CONFIG, run_fleet
-from tests.state_machine.test_reduction import flip_bit, refuse_request, withhold_reply
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.invited_fleet import run_fleet
+from tests.state_machine.reduction_faults import flip_bit, refuse_request, withhold_reply
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.schedule import CONFIG
 
 
 @pytest.fixture(autouse=True)

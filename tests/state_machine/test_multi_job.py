@@ -11,10 +11,10 @@ from msgspec import structs
 from rookfl.core.config import TargetingConfig
 from rookfl.protocol.device import Assignment, CheckIn, Invitation, Pending
 from rookfl.protocol.errors import JobFinishedError, ProtocolError
+from tests.state_machine.invited_fleet import JOB_ID, Fleet
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import create_job
-from tests.state_machine.test_invited_rounds import JOB_ID, Fleet
-from tests.state_machine.test_pace_steering import CONFIG
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.steering_config import CONFIG
 
 JOB_IDS = ("first", "second", "third")
 WORK_SECONDS = 2.0

@@ -4,27 +4,18 @@ import asyncio
 import itertools
 
 import pytest
-from msgspec import UNSET, structs
+from msgspec import structs
 
 from rookfl.core.devices.slots import MIN_PERIOD_SECONDS, Pacing
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.rounds.steering import PeriodController
 from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import Connection
+from tests.state_machine.invited_fleet import JOB_ID
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import create_job
 from tests.state_machine.steered_fleet import SteeredFleet
-from tests.state_machine.test_invited_rounds import JOB_ID, PIPELINED_CONFIG
-from tests.state_machine.test_regressions import run_scenario
-
-COHORT_SIZE = 10
-CONFIG = structs.replace(
-    PIPELINED_CONFIG,
-    cohort_size=COHORT_SIZE,
-    max_cohort_size=COHORT_SIZE,
-    check_in_period_seconds=UNSET,
-    selection_window_seconds=5,
-    selection_timeout_seconds=30,
-)
+from tests.state_machine.steering_config import COHORT_SIZE, CONFIG
 
 
 def run_fleet(check_fleet, work_seconds=1.0):

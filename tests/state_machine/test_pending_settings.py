@@ -5,14 +5,14 @@ import asyncio
 import pytest
 
 from rookfl.protocol.errors import RefusalError
-from tests.state_machine import test_invited_rounds
-from tests.state_machine.test_evaluation_cohorts import (
+from tests.state_machine import invited_fleet
+from tests.state_machine.evaluating_fleet import (
     ENTRY_ID,
     OTHER_ID,
     SPANISH_TARGETING,
     run_fleet,
 )
-from tests.state_machine.test_round_survival import wait_until
+from tests.state_machine.round_steps import wait_until
 
 
 def test_lowered_max_version_cancels_the_invited_rounds():
@@ -24,7 +24,7 @@ def test_lowered_max_version_cancels_the_invited_rounds():
         await asyncio.sleep(30)
         assert (fleet.job.state, fleet.job.latest.version) == ("finished", max_version)
 
-    test_invited_rounds.run_fleet(check_fleet)
+    invited_fleet.run_fleet(check_fleet)
 
 
 def test_job_cannot_continue_during_an_evaluation_if_another_has_its_devices():

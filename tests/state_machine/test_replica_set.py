@@ -1,6 +1,6 @@
 """The coordinators among which a publication needs a majority."""
 
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.scenarios import run_scenario
 
 
 def test_outdated_node_file_cannot_shrink_the_replica_set():

@@ -2,25 +2,14 @@
 
 import asyncio
 
-import numpy as np
 import pytest
 
 from rookfl.aggregator.uploads.handler import Upload
-from rookfl.protocol.device import CheckIn
 from rookfl.protocol.errors import RefusalError
-from rookfl.tensors import encode_tensors
-from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, SlowBody
+from tests.state_machine.devices import JOB_ID, SlowBody
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG
-from tests.state_machine.test_regressions import run_scenario
-
-BODY = encode_tensors({"weights": np.ones(PARAMETER_COUNT, np.float32)})
-
-
-async def open_round(environment):
-    check_ins = environment.get_hosts("aggregator")[0].service.check_ins
-    return await asyncio.gather(
-        *(check_ins.check_in(JOB_ID, str(i), CheckIn()) for i in range(CONFIG.cohort_size))
-    )
+from tests.state_machine.single_round import BODY, open_round
 
 
 async def upload_update(environment, index, assignment, delay_seconds=0):

@@ -1,83 +1,26 @@
 """A round with receipts survives restarts, waits and returning nodes, on the virtual clock."""
 
 import asyncio
-import contextlib
 
 import pytest
-from msgspec import structs
 
 from rookfl.aggregator.service import Aggregator
-from rookfl.aggregator.uploads.handler import Upload
 from rookfl.coordinator.leader.preparation import VersionPreparer
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.node.peers import PutCheckpoint
-from rookfl.protocol.device import Assignment, CheckIn
-from rookfl.protocol.errors import RetryableError
-from tests.state_machine.devices import SlowBody
-from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, decode_snapshot
-from tests.state_machine.schedule import CONFIG, create_job
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_gap import BODY
-
-JOB_ID = "surviving"
-
-
-def read_snapshot(environment):
-    return decode_snapshot(environment.values)
-
-
-def get_leader(environment):
-    return environment.hosts[get_node_name(read_snapshot(environment).leader.instance)]
-
-
-async def wait_until(condition):
-    while not condition():  # noqa: ASYNC110
-        await asyncio.sleep(0.1)
-
-
-async def open_round(environment, **changes):
-    async def wait_for_assignment(index):
-        check_ins = environment.get_hosts("aggregator")[0].service.check_ins
-        while True:
-            await asyncio.sleep(0.3)
-            with contextlib.suppress(RetryableError):
-                reply = await check_ins.check_in(JOB_ID, str(index), CheckIn())
-                if isinstance(reply, Assignment):
-                    return index, reply
-
-    changes = {"quorum": CONFIG.cohort_size, "deadline_seconds": 200} | changes
-    config = structs.replace(CONFIG, **changes)
-    await create_job(environment, JOB_ID, config)
-    return await asyncio.gather(*map(wait_for_assignment, range(config.cohort_size)))
-
-
-async def upload_updates(environment, devices, unreachable_name=None):
-    async def upload_update(index, assignment):
-        base, url = assignment.model, assignment.update_url
-        while True:
-            name = url.partition("/")[0]
-            host = environment.hosts["aggregator-0" if name == unreachable_name else name]
-            updates = host.service.updates
-            try:
-                ticket = await updates.verify_device_ticket(JOB_ID, str(index), assignment.ticket)
-                upload = Upload(f"{index:032}", base.version, base.digest, 1, 0, SlowBody(BODY, 0))
-                return await updates.upload_update(ticket, upload)
-            except RetryableError as error:
-                url = error.url or url
-                await asyncio.sleep(0.3)
-
-    return await asyncio.gather(*(upload_update(*device) for device in devices))
-
-
-async def restart_hosts(environment, hosts, is_graceful=False):
-    for host in hosts:
-        if is_graceful and host.role == "aggregator":
-            await host.service.shards.hand_over_shards()
-        host.process.kill()
-        environment.start_host(host)
-        await wait_until(lambda host=host: host.service and host.view.is_ready)
-        await asyncio.sleep(1)
+from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
+from tests.state_machine.round_steps import (
+    JOB_ID,
+    assert_round_publishes,
+    get_leader,
+    open_round,
+    read_snapshot,
+    restart_hosts,
+    upload_updates,
+    wait_until,
+)
+from tests.state_machine.scenarios import run_scenario
 
 
 def set_available_disk_bytes(environment, size):
@@ -97,12 +40,6 @@ async def seal_round_without_storage(environment, **changes):
         set_available_disk_bytes(environment, 0)
         await asyncio.sleep(1)
     assert read_snapshot(environment).jobs[JOB_ID].active_round.phase is Phase.SEALED
-
-
-async def assert_round_publishes(environment):
-    await wait_until(lambda: read_snapshot(environment).jobs[JOB_ID].ended_rounds)
-    round_ = read_snapshot(environment).jobs[JOB_ID].ended_rounds[0]
-    assert (round_.abandon_reason, round_.update_count) == (None, CONFIG.cohort_size)
 
 
 @pytest.mark.parametrize("is_graceful", [True, False])

@@ -13,9 +13,9 @@ from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS
 from rookfl.protocol.device import Assignment, CheckIn, Rejection
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import read_evaluation
+from tests.state_machine.round_steps import wait_until
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_survival import wait_until
 
 MODEL = {"weights": np.zeros(4, np.float32)}
 

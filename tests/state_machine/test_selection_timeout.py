@@ -1,35 +1,17 @@
 """`selection_timeout_seconds` spans the terms of several leaders, on the virtual clock."""
 
 import asyncio
-import contextlib
 
-from msgspec import structs
-
-from rookfl.protocol.device import CheckIn
-from rookfl.protocol.errors import RetryableError
-from tests.state_machine.schedule import CONFIG, create_job
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_survival import (
+from tests.state_machine.round_steps import (
     JOB_ID,
     get_leader,
     read_snapshot,
     restart_hosts,
     wait_until,
 )
-
-WAITING_CONFIG = structs.replace(CONFIG, selection_timeout_seconds=30, deadline_seconds=200)
-
-
-async def check_in_repeatedly(environment, index):
-    while True:
-        await asyncio.sleep(0.3)
-        with contextlib.suppress(RetryableError):
-            check_ins = environment.get_hosts("aggregator")[0].service.check_ins
-            await check_ins.check_in(JOB_ID, str(index), CheckIn())
-
-
-def start_devices(environment, indices):
-    return [asyncio.create_task(check_in_repeatedly(environment, index)) for index in indices]
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.schedule import CONFIG, create_job
+from tests.state_machine.waiting_devices import WAITING_CONFIG, start_devices
 
 
 def get_active_round(environment):

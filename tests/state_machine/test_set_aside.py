@@ -17,7 +17,7 @@ from rookfl.protocol.device import Assignment, CheckIn, Invitation, Rejection
 from rookfl.protocol.errors import ErrorCode, RetryableError
 from tests.state_machine import schedule
 from tests.state_machine.environment import decode_snapshot
-from tests.state_machine.test_invited_rounds import JOB_ID, PIPELINED_CONFIG, run_fleet
+from tests.state_machine.invited_fleet import JOB_ID, PIPELINED_CONFIG, run_fleet
 
 LARGE_CONFIG = structs.replace(PIPELINED_CONFIG, cohort_size=24, max_cohort_size=24)
 

@@ -7,10 +7,10 @@ from msgspec import structs
 
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import get_node_name
+from tests.state_machine.budgeted_fleet import BUDGETED_CONFIG, FINISHER_COUNT, JOB_ID, Fleet
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import create_job
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_time_budget import BUDGETED_CONFIG, FINISHER_COUNT, JOB_ID, Fleet
 
 # As in the main job, the other sites' updates alone are fewer than the quorum.
 CONFIG = structs.replace(BUDGETED_CONFIG, quorum=FINISHER_COUNT * 5 // 6)

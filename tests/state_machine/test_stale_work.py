@@ -12,8 +12,8 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.tensors import encode_tensors
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History, SlowBody
 from tests.state_machine.environment import ETCD
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG, DEVICE_COUNT
-from tests.state_machine.test_regressions import run_scenario
 
 
 def test_owner_that_loses_etcd_does_not_hold_an_upload():

@@ -12,8 +12,8 @@ from rookfl.node.peers import GetCandidates
 from rookfl.protocol.device import Assignment, CheckIn, Pending, Rejection
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import JOB_PREFIX
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG
-from tests.state_machine.test_regressions import run_scenario
 
 JOB_ID = "targeted"
 

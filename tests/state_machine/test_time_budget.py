@@ -1,144 +1,24 @@
 """Budgets, late reports and closes of the real leader and aggregators, on the virtual clock."""
 
 import asyncio
-import contextlib
-from collections import defaultdict
 
 import pytest
 from msgspec import structs
 
-from rookfl.aggregator.uploads.handler import Upload
 from rookfl.coordinator.leader import classification, training_task
-from rookfl.core.devices.readiness import ReadyReport
 from rookfl.core.rounds import close_rule, pipeline
-from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.weighting import round_weights
-from rookfl.protocol.device import Assignment, CheckIn, Invitation
-from rookfl.protocol.errors import RefusalError, RetryableError
-from rookfl.storage.state import records
-from tests.state_machine.environment import DEVICE
-from tests.state_machine.schedule import CONFIG, create_job
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_gap import BODY
-
-JOB_ID = "budgeted"
-COHORT_SIZE = 48
-BUDGETED_CONFIG = structs.replace(
-    CONFIG, cohort_size=COHORT_SIZE, max_cohort_size=COHORT_SIZE, quorum=20, deadline_seconds=60
+from tests.state_machine.budgeted_fleet import (
+    BUDGETED_CONFIG,
+    FINISHER_COUNT,
+    JOB_ID,
+    WORK_SECONDS,
+    Fleet,
+    PacedBody,
+    kill_leader,
 )
-# The full work takes 3.2 s, so the budget is 4.6 s.
-REPORT = ReadyReport(1e9, 1e9, examples_per_second=10, example_count=32, follows_plan=True)
-WORK_SECONDS = 3
-FINISHER_COUNT = 40
-
-
-class PacedBody:
-    """Sends one byte at a time for `seconds`, and stalls after `sent_fraction`."""
-
-    size = len(BODY)
-
-    def __init__(self, seconds, sent_fraction=1.0):
-        self._seconds, self._sent_fraction, self._offset = seconds, sent_fraction, 0
-
-    async def read_into(self, target):
-        if self._offset == self.size:
-            return 0
-        is_stalled = self._offset > self._sent_fraction * self.size
-        await asyncio.sleep(1e6 if is_stalled else self._seconds / self.size)
-        target[0], self._offset = BODY[self._offset], self._offset + 1
-        return 1
-
-
-class Fleet:
-    """A device's index is its rank among its round's assignments. The last ones stay silent."""
-
-    def __init__(self, environment, can_prefetch=True):
-        self.environment = environment
-        self.assignments = defaultdict(list)
-        self.silent_devices = defaultdict(list)
-        self.get_work_seconds = lambda round_id, index: WORK_SECONDS
-        self.create_body = lambda index: PacedBody(0.01)
-        request = CheckIn(can_prefetch=can_prefetch)
-        self._tasks = [
-            asyncio.create_task(self._run_device(str(index), request))
-            for index in range(3 * COHORT_SIZE)
-        ]
-
-    async def wait_until(self, condition):
-        key = records.JOB_PREFIX + JOB_ID
-        while not condition(job := records.decode_job(self.environment.values[key])):  # noqa: ASYNC110
-            await asyncio.sleep(0.05)
-        return job
-
-    async def wait_for_rounds(self, count):
-        return (await self.wait_until(lambda job: len(job.ended_rounds) >= count)).ended_rounds
-
-    async def request_status(self, device_id, assignment):
-        async def get_status(service):
-            ticket = await service.updates.check_ticket(
-                JOB_ID, assignment.round_id, device_id, assignment.ticket
-            )
-            return await service.updates.get_status(ticket)
-
-        with pytest.raises(RefusalError, match="stale"):
-            await self._call(None, get_status)
-
-    async def _run_device(self, device_id, request):
-        while True:
-            reply = None
-            with contextlib.suppress(RetryableError):
-                reply = await self._call(
-                    None, lambda s, r=request: s.check_ins.check_in(JOB_ID, device_id, r)
-                )
-            if isinstance(reply, Invitation) and reply.prefetch:
-                digest = reply.prefetch.digest
-                request = structs.replace(request, ready=REPORT, prefetched_digest=digest)
-            elif isinstance(reply, Assignment):
-                request = CheckIn(
-                    can_prefetch=request.can_prefetch, completed_round_id=reply.round_id
-                )
-                self.assignments[reply.round_id].append(reply)
-                index = len(self.assignments[reply.round_id]) - 1
-                if index < FINISHER_COUNT:
-                    self._tasks.append(asyncio.create_task(self._upload(device_id, reply, index)))
-                else:
-                    self.silent_devices[reply.round_id].append((device_id, reply))
-            elif not isinstance(reply, Invitation):
-                await asyncio.sleep(0.5)
-
-    async def _upload(self, device_id, assignment, index):
-        async def upload(service):
-            ticket = await service.updates.check_ticket(
-                JOB_ID, assignment.round_id, device_id, assignment.ticket
-            )
-            base, body = assignment.model, self.create_body(index)
-            return await service.updates.upload_update(
-                ticket, Upload("0" * 32, base.version, base.digest, 1, 0, body)
-            )
-
-        await asyncio.sleep(self.get_work_seconds(assignment.round_id, index))
-        url = assignment.update_url
-        while True:
-            try:
-                return await self._call(url, upload)
-            except RefusalError:
-                # The first device repeats its request, and must still count once.
-                for _ in range(5 * (index == 0)):
-                    with contextlib.suppress(RefusalError, RetryableError):
-                        await self._call(url, upload)
-                return None
-            except RetryableError as error:
-                url = error.url
-                await asyncio.sleep(0.3)
-
-    async def _call(self, url, operation):
-        environment = self.environment
-        hosts = [host for host in environment.get_hosts("aggregator") if not host.process.is_killed]
-        host = environment.hosts[url.split("/")[0]] if url else environment.rng.choice(hosts)
-        timeout_seconds = 200 if url else 5
-        return await environment.send(
-            DEVICE, host.name, lambda: operation(host.service), timeout_seconds
-        )
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.schedule import create_job
 
 
 def run_fleet(check_fleet, can_prefetch=True):
@@ -151,11 +31,6 @@ def run_fleet(check_fleet, can_prefetch=True):
 
 def list_open_seconds(rounds):
     return [round_.closed_at - round_.opened_at for round_ in rounds]
-
-
-def kill_leader(environment):
-    snapshot = environment.get_hosts("aggregator")[0].view.snapshot
-    environment.hosts[get_node_name(snapshot.leader.instance)].process.kill()
 
 
 def test_straggler_stalled_uploads_and_a_delayed_round_do_not_slow_later_rounds():

@@ -15,9 +15,7 @@ from rookfl.node.peers import RelayCheckpoint
 from rookfl.protocol.errors import RetryableError
 from tests.state_machine.devices import Device, History, SlowBody
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
-from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_gap import BODY
-from tests.state_machine.test_round_survival import (
+from tests.state_machine.round_steps import (
     JOB_ID,
     get_leader,
     open_round,
@@ -26,6 +24,8 @@ from tests.state_machine.test_round_survival import (
     upload_updates,
     wait_until,
 )
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.single_round import BODY
 
 
 async def try_uploads(*arguments):

@@ -12,7 +12,7 @@ from rookfl.aggregator.shards.refusals import RefusedUpdates
 from rookfl.protocol.device import Missing
 from testkit.jobs import Job, create_config, encode_values, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
-from tests.integration.aggregator.test_drain import find_owner
+from tests.integration.aggregator.shard_owners import find_owner
 
 DELTA = {"a": [1, 0], "b": [1]}
 BODY = encode_values(DELTA)

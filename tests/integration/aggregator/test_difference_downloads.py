@@ -7,52 +7,28 @@ from urllib.parse import urlsplit
 import msgspec
 import numpy as np
 
-from rookfl.client import TrainingProfile
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.settings.optimizer import AdaptiveConfig
 from rookfl.protocol.device import Assignment, Invitation
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.tensors import compute_digest
 from testkit.jobs import Device, Job, create_config, send_request
-from testkit.waiting import WAIT_TIMEOUT_SECONDS
-from tests.integration.aggregator.test_invited_rounds import wait_for_reply
-from tests.unit.node.test_node_config import edit_node_file
+from tests.integration.aggregator.invitations import (
+    REPORTED_SPEED,
+    VALUE_COUNT,
+    invite_cohort,
+    open_round,
+    prefetch_model,
+    wait_for_reply,
+)
+from tests.unit.cluster.generated_files import edit_node_file
 
-VALUE_COUNT = 2**14
 STEP = 0.1
 ENCODINGS = ["int8", "difference"]
-# A bit per value takes two seconds.
-REPORTED_SPEED = VALUE_COUNT / 16
 
 
 def draw_values(seed, deviation):
     return {"w": np.random.default_rng(seed).normal(0, deviation, VALUE_COUNT)}
-
-
-async def prefetch_model(phone):
-    phone.client.profile = TrainingProfile(follows_plan=True, examples_per_second=100)
-    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-        while not (phone.client.prefetch_state and phone.client.prefetch_state.digest):
-            reply = await phone.client.check_in(can_prefetch=True)
-            if isinstance(reply, Invitation):
-                await phone.client.prepare_round(reply)
-    phone.client.prefetch_state.download_bytes_per_second = REPORTED_SPEED
-    phone.prefetch = reply.prefetch
-
-
-async def invite_cohort(job, name):
-    phones = [Device(job, f"{name}-{index}") for index in range(4)]
-    await asyncio.gather(*map(prefetch_model, phones))
-    return phones
-
-
-async def open_round(job, phones):
-    async def wait_for_assignment(phone):
-        while not isinstance(phone.assignment, Assignment):
-            phone.assignment = await phone.client.check_in(can_prefetch=True)
-
-    await asyncio.wait_for(asyncio.gather(*map(wait_for_assignment, phones)), WAIT_TIMEOUT_SECONDS)
-    job.devices = phones
 
 
 async def publish_step(job, version):

@@ -14,11 +14,7 @@ from testkit.jobs import (
     list_update_ids,
 )
 from testkit.waiting import wait_until
-
-
-def find_owner(cluster, device):
-    urls = dict(zip(cluster.aggregator_names, cluster.device_urls, strict=True))
-    return next(name for name, url in urls.items() if device.assignment.update_url.startswith(url))
+from tests.integration.aggregator.shard_owners import find_owner
 
 
 async def start_draining(cluster, name):

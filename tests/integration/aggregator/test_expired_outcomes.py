@@ -18,11 +18,10 @@ from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.evaluations import format_receipts_key
 from rookfl.storage.state.records import encode_record
 from testkit.jobs import Job, create_config, encode_values, list_update_ids, send_request
+from testkit.operations import delete_job, run_command
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
-from tests.integration.coordinator.leader.test_targeting import refresh_aggregators
-from tests.integration.coordinator.test_blob_recovery import publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.coordinator.test_retention import run_command
+from tests.integration.coordinator.blobs import publish_versions
+from tests.integration.coordinator.leader.job_setup import refresh_aggregators
 
 DELTA = {"a": [1, 0], "b": [1]}
 SCORES = json.dumps({"metrics": [{"loss": 1}]}).encode()

@@ -3,7 +3,6 @@
 import asyncio
 import signal
 
-import msgspec
 import pytest
 
 from rookfl.cluster.local import LocalCluster
@@ -11,18 +10,7 @@ from rookfl.protocol import device
 from rookfl.tensors import compute_digest
 from testkit.jobs import Device, Job, create_config, iterate_chunks, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
-
-
-async def wait_for_reply(job, phone, reply_type, **fields):
-    url = job.cluster.device_urls[0] + device.CHECK_IN_PATH.format(job_id=job.job_id)
-    body = msgspec.json.encode({"can_prefetch": True, **fields})
-    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-        while True:
-            response = await send_request(job.transport, "POST", url, phone.token, body=body)
-            reply = msgspec.json.decode(response.body, type=device.CheckInReply)
-            if isinstance(reply, reply_type):
-                return reply
-            assert isinstance(reply, device.Pending | device.Invitation), reply
+from tests.integration.aggregator.invitations import wait_for_reply
 
 
 async def join_invited_round(job, phone, invitation=None, speed=1e6):

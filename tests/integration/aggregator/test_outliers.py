@@ -16,9 +16,8 @@ from rookfl.client import AsyncDeviceClient, Outcome, TrainingResult
 from testkit.jobs import Job, create_config, encode_values, send_request
 from testkit.releases import create_release_prefix
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from tests.integration.aggregator.outlier_inputs import DELTA, MODEL
 
-MODEL = {"w": np.random.default_rng(0).normal(0, 1, 400)}
-DELTA = np.pad(np.full(16, 0.25), (0, 384))
 NOISE = np.random.default_rng(1).normal(0, 0.05, 400)
 UNTRUSTED_VERSION = '2.1 <b>"\\n'
 

@@ -13,8 +13,8 @@ from testkit.jobs import Job, create_config
 from testkit.reference.aggregation import ReferenceModel
 from testkit.reference.samples import describe_upload
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
-from tests.integration.aggregator.test_difference_downloads import invite_cohort, open_round
-from tests.unit.core.aggregation.test_sampling import create_delta
+from tests.integration.aggregator.invitations import invite_cohort, open_round
+from tests.unit.core.aggregation.sampled_updates import create_delta
 
 MODEL = encode_tensors({name: 1000 * tensor for name, tensor in create_delta(100).items()})
 

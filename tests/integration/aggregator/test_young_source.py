@@ -8,7 +8,7 @@ from rookfl.cluster.archive import DirectoryArchive
 from rookfl.core.config import SourceConfig
 from testkit.jobs import Device, Job, create_config
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
-from tests.integration.coordinator.test_blob_recovery import get_job_directory
+from tests.integration.coordinator.blobs import get_job_directory
 
 DELTA = {"w": np.linspace(0.01, 0.02, 300, dtype=np.float32)}
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import secrets
 import signal
 import time
 
@@ -21,22 +20,17 @@ from rookfl.storage.state import records
 from rookfl.storage.state.audit import HEAD_KEY, AuditHead
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, send_request
+from testkit.operations import run_command
+from tests.integration.coordinator.blobs import publish_versions
 from tests.integration.coordinator.dashboard.browser import assert_no_horizontal_overflow, sign_in
-from tests.integration.coordinator.test_blob_recovery import publish_versions
-from tests.integration.coordinator.test_retention import list_etcd_keys, run_command
-from tests.integration.protocol.test_openapi import OPERATIONS
+from tests.integration.operators import create_named_client, list_etcd_keys
+from tests.integration.protocol.operations import OPERATIONS
 
 ADMINISTRATOR_OPERATIONS = {
     *("pruneJob", "archiveManifests", "deleteJob", "removeNode", "getCredentials", "getBackup"),
     *("restoreBlob", "restorePage", "restoreEvaluation", "restoreJob"),
     *("createOperator", "listOperators", "revokeOperator", "pruneAuditLog"),
 }
-
-
-async def create_named_client(job, role):
-    name = f"{role}-{secrets.token_hex(4)}"
-    token = await job.operator.create_operator(name, role)
-    return name, token, OperatorClient(job.cluster.operator_urls, token, job.transport)
 
 
 class DuplicatingTransport:

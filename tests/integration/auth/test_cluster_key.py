@@ -7,8 +7,8 @@ from rookfl.auth.secret_files import CLUSTER_KEY_FILE
 from rookfl.protocol import device
 from rookfl.protocol.errors import UnavailableError
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, Job, create_config, send_request
-from tests.integration.coordinator.leader.test_privacy import MODEL, create_private_config
-from tests.integration.coordinator.test_blob_recovery import publish_versions
+from tests.integration.coordinator.blobs import publish_versions
+from tests.integration.coordinator.leader.private_rounds import MODEL, create_private_config
 
 OTHER_KEY = "ab" * 32
 

@@ -8,8 +8,8 @@ from rookfl.auth.secret_files import Secret
 from rookfl.cluster.directory import NODE_FILE
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job
+from testkit.operations import run_command
 from testkit.waiting import wait_until
-from tests.integration.coordinator.test_retention import run_command
 
 
 async def test_old_secrets_do_not_bring_back_a_retired_key(create_cluster, transport, tmp_path):

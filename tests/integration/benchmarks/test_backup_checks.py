@@ -6,8 +6,8 @@ from dataclasses import replace
 import pytest
 
 from rookfl.cluster.backup.saving import back_up_job
-from tests.integration.coordinator.test_blob_recovery import publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
+from testkit.operations import delete_job
+from tests.integration.coordinator.blobs import publish_versions
 from tests.robustness.backups import Backup, list_violations
 from tests.robustness.history import Exchange, Fault, History, ReleaseCommand, Run
 

@@ -16,10 +16,9 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.storage.blobs import BlobStore
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
-from tests.integration.auth.test_access import create_named_client
-from tests.integration.coordinator.test_blob_recovery import publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.coordinator.test_retention import run_command
+from testkit.operations import delete_job, run_command
+from tests.integration.coordinator.blobs import publish_versions
+from tests.integration.operators import create_named_client
 
 PRIVATE_SETTINGS = {
     "privacy": PrivacyConfig(8, 1e-6, 3, 1),

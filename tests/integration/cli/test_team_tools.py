@@ -14,7 +14,7 @@ from rookfl.client.tensorboard import write_events
 from rookfl.core.config import TargetingConfig
 from rookfl.protocol.metrics import MetricRow
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
-from tests.integration.coordinator.test_retention import run_command
+from testkit.operations import run_command
 
 LOSSES = [4.0, 2.5, 1.0]
 

@@ -22,9 +22,9 @@ from rookfl.protocol.secure import envelopes, masks
 from rookfl.protocol.secure.reports import parse_report
 from rookfl.tensors import encode_tensors
 from testkit.masking import ATTEMPT, HolderKeys, create_parameters
-from tests.integration.client.test_conformance import read_output_lines
+from tests.integration.client.device_programs import read_output_lines
 from tests.programs import build_kotlin_client, require_program
-from tests.unit.protocol.test_secure_vectors import VECTORS, check_report
+from tests.unit.protocol.secure_vectors import VECTORS, check_report
 
 HOLDERS = HolderKeys()
 DEVICE_KEY = Ed25519PrivateKey.generate()

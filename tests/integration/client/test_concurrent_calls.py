@@ -13,7 +13,7 @@ from testkit.conformance import list_check_ins
 from testkit.fault_proxy import FaultProxy
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.client.conformance_device import train_model
-from tests.integration.client.test_kotlin import CONTENT
+from tests.integration.client.kotlin_devices import CONTENT
 
 
 def start_thread(function):

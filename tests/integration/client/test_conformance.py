@@ -3,7 +3,6 @@
 import asyncio
 import json
 import shutil
-import subprocess
 import sys
 from pathlib import Path
 
@@ -14,20 +13,18 @@ from rookfl.tensors.quantization import CODE_BITS, dequantize_values, quantize_v
 from testkit.conformance import SCENARIO_FAULTS, run_program, run_scenario
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import Job
+from tests.integration.client.device_programs import (
+    PYTHON_DEVICE,
+    ROOT_DIRECTORY,
+    get_device_command,
+    read_output_lines,
+)
 from tests.programs import build_kotlin_client, require_program
 
-ROOT_DIRECTORY = Path(__file__).parents[3]
 VECTOR_FILE = ROOT_DIRECTORY / "clients/vectors.json"
 VECTORS = json.loads(VECTOR_FILE.read_text())
 SAMPLING_FILE = ROOT_DIRECTORY / "clients/sampling_vectors.json"
 WORK_PLAN_FILE = ROOT_DIRECTORY / "clients/work_plan_vectors.json"
-PYTHON_DEVICE = Path(__file__).with_name("conformance_device.py")
-
-
-def read_output_lines(*command):
-    process = subprocess.run(command, cwd=ROOT_DIRECTORY, stdout=subprocess.PIPE, check=False)
-    assert process.returncode == 0, process.stdout.decode()
-    return process.stdout.decode().splitlines()
 
 
 def test_python_matches_the_vectors_of_every_encoding():
@@ -68,14 +65,6 @@ def test_client_matches_the_sampling_vectors(language):
         command = [require_program("node"), Path(__file__).with_name("check_samples.mjs")]
     expected = [vector["name"] for vector in json.loads(SAMPLING_FILE.read_text())]
     assert read_output_lines(*command, SAMPLING_FILE) == expected
-
-
-def get_device_command(language):
-    if language == "kotlin":
-        return [*build_kotlin_client(), "-XX:TieredStopAtLevel=1", "rookfl.TestDeviceKt"]
-    if language == "javascript":
-        return [require_program("node"), ROOT_DIRECTORY / "examples/javascript/device.mjs"]
-    return [sys.executable, PYTHON_DEVICE]
 
 
 @pytest.mark.parametrize("language", ["python", "javascript", "kotlin"])

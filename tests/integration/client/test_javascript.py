@@ -1,12 +1,10 @@
 """The JavaScript client joins real rounds beside Python devices."""
 
 import asyncio
-import contextlib
 import json
 import math
 import os
 import signal
-import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -20,11 +18,11 @@ from rookfl.protocol.encodings import decode_quantized
 from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 from testkit.conformance import list_check_ins, list_reports
 from testkit.fault_proxy import FaultProxy
-from testkit.jobs import WAIT_TIMEOUT_SECONDS, Job, create_config
+from testkit.jobs import Job, create_config
 from testkit.restores import delete_and_restore_job
+from tests.integration.client.device_programs import EXAMPLE, start_node
 
 DRIVER = Path(__file__).with_name("javascript_device.mjs")
-EXAMPLE = Path(__file__).parents[3] / "examples/javascript/device.mjs"
 STEP = 2**-10
 MODEL = {
     # The last block of 128 values is partial.
@@ -49,21 +47,6 @@ def train_model(model, settings):
     for tensor in model.values():
         tensor += compute_change(tensor) if tensor.dtype.kind == "f" else tensor.dtype.type(1)
     return TrainingResult(model, example_count=1, metrics={"loss": 2})
-
-
-@contextlib.asynccontextmanager
-async def start_node(*arguments, **options):
-    process = await asyncio.create_subprocess_exec(
-        "node", *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, **options
-    )
-    try:
-        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-            yield process
-            assert await process.wait() == 0
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-        await process.wait()
 
 
 async def run_round(job, before_training=None, **changes):

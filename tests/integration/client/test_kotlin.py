@@ -16,45 +16,19 @@ from testkit.conformance import MODEL, check_values, list_reports
 from testkit.device_process import read_events, start_device_process
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import encode_values
+from testkit.operations import run_command
 from testkit.restores import delete_and_restore_job
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
-from tests.integration.coordinator.leader.test_targeting import refresh_aggregators
-from tests.integration.coordinator.test_blob_recovery import publish_versions
-from tests.integration.coordinator.test_retention import run_command
+from tests.integration.client import kotlin_devices
+from tests.integration.client.kotlin_devices import CONTENT, list_names, list_sizes
+from tests.integration.coordinator.blobs import publish_versions
+from tests.integration.coordinator.leader.job_setup import refresh_aggregators
 from tests.programs import build_kotlin_client
 
-CONTENT = encode_tensors(MODEL)
+start_device = kotlin_devices.start_device
+run_device = kotlin_devices.run_device
+
 DAY_MILLISECONDS = 86_400_000
-
-
-@pytest.fixture
-def start_device(tmp_path):
-    """Starts the job's first device. Its heap is limited to four times an 8 MB model."""
-    command = [*build_kotlin_client(), "-Xmx32m", "-XX:TieredStopAtLevel=1", "rookfl.TestDeviceKt"]
-
-    def start_kotlin_device(job, proxy=None, **options):
-        urls = proxy.urls if proxy else job.cluster.device_urls
-        token = job.devices[0].token
-        return start_device_process(command, job.job_id, urls, token, tmp_path, **options)
-
-    return start_kotlin_device
-
-
-@pytest.fixture
-def run_device(start_device):
-    async def run_until_exit(*arguments, **options):
-        async with start_device(*arguments, **options) as process:
-            return [event for event in await read_events(process) if event["event"] != "waiting"]
-
-    return run_until_exit
-
-
-def list_names(events):
-    return [event["event"] for event in events]
-
-
-def list_sizes(directory, pattern):
-    return [file.stat().st_size for file in directory.rglob(pattern)]
 
 
 async def test_device_killed_at_every_step_repeats_no_completed_work(

@@ -8,7 +8,7 @@ from testkit.fault_proxy import FaultProxy
 from testkit.jobs import Job
 from testkit.secure_conformance import check_step, create_secure_config
 from testkit.waiting import wait_until
-from tests.integration.client.test_kotlin import list_names, list_sizes
+from tests.integration.client.kotlin_devices import list_names, list_sizes
 from tests.programs import build_kotlin_client
 
 

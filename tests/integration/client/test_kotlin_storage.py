@@ -10,16 +10,16 @@ import pytest
 from testkit.conformance import check_values
 from testkit.device_process import read_events
 from testkit.fault_proxy import FaultProxy
+from testkit.operations import run_command
 from testkit.waiting import wait_until
-from tests.integration.client.test_conformance import read_output_lines
-from tests.integration.client.test_kotlin import (  # noqa: F401
+from tests.integration.client.device_programs import read_output_lines
+from tests.integration.client.kotlin_devices import (  # noqa: F401
     CONTENT,
     list_names,
     run_device,
     start_device,
 )
-from tests.integration.coordinator.test_blob_recovery import publish_versions
-from tests.integration.coordinator.test_retention import run_command
+from tests.integration.coordinator.blobs import publish_versions
 from tests.programs import build_kotlin_client
 
 # ruff: noqa: F811

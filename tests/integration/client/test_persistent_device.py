@@ -33,7 +33,7 @@ from testkit.fault_proxy import FaultProxy
 from testkit.jobs import encode_values
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.client.conformance_device import train_model
-from tests.integration.client.test_kotlin import CONTENT, list_sizes
+from tests.integration.client.kotlin_devices import CONTENT, list_sizes
 
 PROGRAM = """
 import asyncio, os, sys

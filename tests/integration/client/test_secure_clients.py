@@ -23,7 +23,7 @@ from rookfl.tensors import encode_tensors
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import Job
 from testkit.secure_jobs import create_secure_config, wait_for_blocked_reason
-from tests.integration.coordinator.leader.test_models import run_rounds
+from tests.integration.coordinator.leader.job_setup import run_rounds
 
 SECURE = SecureAggregationConfig()
 SCENARIO = """

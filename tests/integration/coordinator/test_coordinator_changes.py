@@ -21,35 +21,18 @@ from rookfl.system.serialization.config_files import read_table
 from testkit.deployment import DELTA, DEVICE_COUNT, Deployment, Training
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
 from testkit.waiting import wait_until
-
-
-async def set_coordinator_host(deployment, name, host, copied_names=None):
-    """A `host` of None takes the coordinator out of the inventory."""
-    deployment.inventory["coordinators"][name] = {"host": host}
-    if host is None:
-        del deployment.inventory["coordinators"][name]
-    await deployment.generate_files()
-    deployment.copy_files(copied_names)
+from tests.integration.coordinator.addresses import (
+    have_loaded_addresses,
+    kill_node,
+    read_log,
+    set_coordinator_host,
+)
 
 
 def start_coordinator(deployment, name):
     # The systemd unit and the Helm chart always pass --bootstrap.
     request_bootstrap(deployment.hosts.read_node_config(name))
     deployment.hosts.start_node(name)
-
-
-async def kill_node(deployment, name):
-    await asyncio.to_thread(deployment.hosts.stop_node, name, signal.SIGKILL)
-
-
-def read_log(deployment, name):
-    return (deployment.hosts.directory / name / "node.log").read_text()
-
-
-def have_loaded_addresses(deployment):
-    names = deployment.files.coordinator_names
-    message = f"etcd_endpoints is now {deployment.files.read_node_config(names[0]).etcd_endpoints}"
-    return all(message in read_log(deployment, name) for name in names)
 
 
 async def wait_for_members(deployment):

@@ -13,18 +13,18 @@ from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.records import format_version_key
 from testkit.deployment import DELTA, DEVICE_COUNT, Deployment, run_rookfl
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, Job, create_config, send_request
+from testkit.operations import connect_store
 from testkit.waiting import wait_until
-from tests.integration.cluster.test_isolation import connect_store
-from tests.integration.coordinator.test_blob_recovery import (
+from tests.integration.coordinator.addresses import (
+    have_loaded_addresses,
+    kill_node,
+    set_coordinator_host,
+)
+from tests.integration.coordinator.blobs import (
     get_job_directory,
     list_intact_blobs,
     publish_versions,
     wait_for_blobs,
-)
-from tests.integration.coordinator.test_coordinator_changes import (
-    have_loaded_addresses,
-    kill_node,
-    set_coordinator_host,
 )
 
 # The scrub would hide a failure: it repairs a short history within seconds.

@@ -11,8 +11,8 @@ from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.records import LEADER_KEY
 from rookfl.tensors import decode_tensors, encode_tensors
 from testkit.jobs import INITIAL_MODEL, Job, create_config, encode_values
-from tests.integration.cluster.test_isolation import connect_store
-from tests.integration.storage.test_state_replica import create_registration
+from testkit.operations import connect_store
+from tests.integration.storage.state_reader import create_registration
 
 
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16, np.float64])

@@ -13,16 +13,16 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.records import decode_job
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, decode_values, encode_values, send_request
-from testkit.operations import delete_job
+from testkit.operations import delete_job, run_command
 from testkit.waiting import wait_until
-from tests.integration.coordinator.leader import test_privacy
-from tests.integration.coordinator.test_blob_recovery import (
+from tests.integration.coordinator.blobs import (
     get_job_directory,
     publish_versions,
     wait_for_blobs,
 )
-from tests.integration.coordinator.test_retention import list_etcd_keys, run_command
-from tests.unit.storage.test_stored_formats import FIXTURE_DIRECTORY, JOB_RECORD
+from tests.integration.coordinator.leader import private_rounds
+from tests.integration.operators import list_etcd_keys
+from tests.unit.storage.format_1_job import FIXTURE_DIRECTORY, JOB_RECORD
 
 
 async def test_recreated_job_shares_nothing_with_the_deleted_one(create_cluster, transport):
@@ -103,27 +103,29 @@ async def test_restored_private_job_continues_only_if_no_version_was_lost(
     cluster, transport, tmp_path
 ):
     job = Job(cluster, transport)
-    await job.create(test_privacy.create_private_config(4, min_separation=3), test_privacy.MODEL)
-    await test_privacy.publish_round(job, "abc", 1)
+    await job.create(
+        private_rounds.create_private_config(4, min_separation=3), private_rounds.MODEL
+    )
+    await private_rounds.publish_round(job, "abc", 1)
     await back_up_job(job.operator, job.job_id, tmp_path)
 
     await delete_job(job)
     assert (await restore_job(job.operator, job.job_id, tmp_path)).state == "paused"
     version = (await job.operator.resume_job(job.job_id)).latest.version
-    assert await test_privacy.publish_round(job, "abcdef", version + 1) == set("def")
-    assert await test_privacy.publish_round(job, "abcghi", version + 2) == set("ghi")
+    assert await private_rounds.publish_round(job, "abcdef", version + 1) == set("def")
+    assert await private_rounds.publish_round(job, "abcghi", version + 2) == set("ghi")
 
     await back_up_job(job.operator, job.job_id, tmp_path)
-    await test_privacy.publish_round(job, "abc", version + 3)
+    await private_rounds.publish_round(job, "abc", version + 3)
     await delete_job(job)
     assert (await restore_job(job.operator, job.job_id, tmp_path)).state == "stopped"
 
 
 async def test_finished_private_job_erases_its_sums_and_noise(cluster, transport, tmp_path):
     job = Job(cluster, transport)
-    config = test_privacy.create_private_config(2, min_separation=2, max_version=1)
-    await job.create(config, test_privacy.MODEL)
-    await test_privacy.publish_round(job, "abc", 1)
+    config = private_rounds.create_private_config(2, min_separation=2, max_version=1)
+    await job.create(config, private_rounds.MODEL)
+    await private_rounds.publish_round(job, "abc", 1)
     initial, first = [await job.operator.get_version(job.job_id, version) for version in (0, 1)]
 
     def list_noised_digests(record):
@@ -135,8 +137,8 @@ async def test_finished_private_job_erases_its_sums_and_noise(cluster, transport
     )
 
     await job.operator.update_config(job.job_id, {"max_version": None})
-    assert await test_privacy.open_round(job, "abcdef") == set("def")
-    await job.report_updates(*[(test_privacy.UPDATE, 1)] * 3)
+    assert await private_rounds.open_round(job, "abcdef") == set("def")
+    await job.report_updates(*[(private_rounds.UPDATE, 1)] * 3)
     second = await job.operator.wait_for_version(job.job_id, 2)
     await wait_for_blobs(job, [initial.digests, *map(list_noised_digests, (first, second))])
 

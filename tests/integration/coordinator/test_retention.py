@@ -12,25 +12,16 @@ from rookfl.client import OperatorClient
 from rookfl.cluster.archive import DirectoryArchive
 from rookfl.cluster.salvage import salvage_jobs
 from rookfl.core.config import RetentionConfig
-from rookfl.node.sessions import create_session
 from rookfl.protocol.errors import RefusalError
-from rookfl.storage.etcd.gateway import EtcdStore
-from rookfl.storage.etcd.transactions import Transaction
 from testkit.jobs import Job, create_config, decode_values, send_request
 from testkit.operations import run_command
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
-from tests.integration.coordinator.test_blob_recovery import (
+from tests.integration.coordinator.blobs import (
     get_job_directory,
     publish_versions,
     wait_for_blobs,
 )
-
-
-async def list_etcd_keys(cluster, prefix):
-    config = cluster.read_node_config(cluster.coordinator_names[0])
-    async with create_session(config.peer_tls) as session:
-        store = EtcdStore(session, config.etcd_endpoints, config.etcd_prefix, 60)
-        return list(await store.transact(Transaction(prefix)))
+from tests.integration.operators import list_etcd_keys
 
 
 async def test_policy_keeps_recent_thinned_and_pinned_models(create_job):

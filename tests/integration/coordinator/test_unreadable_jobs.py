@@ -10,13 +10,11 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from testkit.jobs import create_config
-from tests.integration.cluster.backup.test_restore_conditions import restore_first_of_cyclic_jobs
-from tests.integration.cluster.test_isolation import (
-    check_reason_is_reported,
-    connect_store,
-    poll_until,
-)
-from tests.integration.node.test_monitoring import scrape_samples, sum_samples
+from testkit.operations import connect_store
+from testkit.waiting import poll_until
+from tests.integration.cluster.backup.cyclic_jobs import restore_first_of_cyclic_jobs
+from tests.integration.cluster_state import check_reason_is_reported
+from tests.integration.node.observation import scrape_samples, sum_samples
 
 
 @contextlib.asynccontextmanager

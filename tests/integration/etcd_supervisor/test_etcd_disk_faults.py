@@ -25,28 +25,21 @@ from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import StateReplica
 from rookfl.storage.state.snapshot import Snapshot
-from tests.integration.etcd_supervisor import test_etcd_membership
-from tests.integration.etcd_supervisor.test_etcd_membership import (
+from tests.integration.etcd_supervisor import member_group
+from tests.integration.etcd_supervisor.disk_damage import PAGE_SIZE, zero_block
+from tests.integration.etcd_supervisor.member_group import (
     TIMEOUT_SECONDS,
     MemberGroup,
     wait_until,
 )
 
-create_group, group = test_etcd_membership.create_group, test_etcd_membership.group
-
-PAGE_SIZE = 4096
+create_group, group = member_group.create_group, member_group.group
 
 
 async def write_filler(group, index, count, size):
     """The key precedes those of `write_key`."""
     for _ in range(count):
         await group.call_gateway(index, "kv/put", {"key": "AQ==", "value": "QUFB" * (size // 3)})
-
-
-def zero_block(path, offset):
-    with path.open("r+b") as file:
-        file.seek(offset)
-        file.write(bytes(PAGE_SIZE))
 
 
 async def test_disk_that_reverts_under_a_running_supervisor_rejoins(group):

@@ -3,10 +3,10 @@
 import os
 import struct
 
-from tests.integration.etcd_supervisor import test_etcd_membership
-from tests.integration.etcd_supervisor.test_etcd_membership import wait_until
+from tests.integration.etcd_supervisor import member_group
+from tests.integration.etcd_supervisor.member_group import wait_until
 
-create_group = test_etcd_membership.create_group
+create_group = member_group.create_group
 
 
 def remove_free_pages(path):

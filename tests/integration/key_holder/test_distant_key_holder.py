@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tests.integration.key_holder.test_key_holders import holder_cluster, holders  # noqa: F401
+from tests.integration.key_holder.holder_harness import holder_cluster, holders  # noqa: F401
 
 
 async def test_attempt_includes_a_holder_with_a_long_round_trip(holders):  # noqa: F811

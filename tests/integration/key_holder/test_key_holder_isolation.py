@@ -10,9 +10,9 @@ from rookfl.core.rounds.nodes import Leader, Node
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, Job
+from testkit.operations import connect_store
 from testkit.secure_jobs import MODEL, create_secure_config, publish_round
-from tests.integration.cluster.test_isolation import connect_store
-from tests.integration.storage.test_disk_space import change_node_files
+from tests.integration.node.observation import change_node_files
 
 
 @pytest.mark.parametrize(

@@ -22,7 +22,7 @@ from testkit.secure_jobs import (
 )
 from testkit.waiting import wait_until
 from tests.integration import crash_points
-from tests.integration.coordinator.leader.test_crash_points import LARGE_VALUE_COUNT
+from tests.integration.coordinator.leader.job_setup import LARGE_VALUE_COUNT
 
 
 @pytest.fixture

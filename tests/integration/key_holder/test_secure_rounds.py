@@ -21,6 +21,7 @@ from rookfl.protocol.device import MASKED_ENCODING, MASKED_ENCODINGS, CheckIn
 from rookfl.protocol.secure.reports import read_update_id
 from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, create_config, encode_values, list_update_ids, send_request
+from testkit.operations import delete_job
 from testkit.regressions import get_text, train_until
 from testkit.secure_jobs import (
     MODEL,
@@ -31,9 +32,8 @@ from testkit.secure_jobs import (
     wait_for_blocked_reason,
 )
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
-from tests.integration.auth.test_access import create_named_client
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.node.test_monitoring import scrape_samples, sum_samples
+from tests.integration.node.observation import scrape_samples, sum_samples
+from tests.integration.operators import create_named_client
 
 TWO_SLICES = SecureAggregationConfig(slice_count=2, bit_count=24)
 

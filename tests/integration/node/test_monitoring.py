@@ -8,35 +8,16 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from prometheus_client.parser import text_string_to_metric_families
 
 from rookfl.client import issue_device_token
 from rookfl.cluster.local import LOG_FILE
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
+from tests.integration.node.observation import scrape_node, scrape_samples, sum_samples
 from tests.programs import require_program
 
 ROOT_DIRECTORY = Path(__file__).parents[3]
 RULES_DIRECTORY = ROOT_DIRECTORY / "deploy" / "prometheus"
 DELTA = {"a": [1, 1], "b": [1]}
-
-
-async def scrape_node(cluster, transport, url):
-    reply = await send_request(transport, "GET", url + "/metrics", cluster.monitoring_token)
-    assert reply.status == 200
-    return reply.body.decode()
-
-
-async def scrape_samples(cluster, transport, urls):
-    return [
-        sample
-        for url in urls
-        for family in text_string_to_metric_families(await scrape_node(cluster, transport, url))
-        for sample in family.samples
-    ]
-
-
-def sum_samples(samples, name, **labels):
-    return sum(s.value for s in samples if s.name == name and labels.items() <= s.labels.items())
 
 
 def run_promtool(*arguments, text=""):

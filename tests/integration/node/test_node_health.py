@@ -15,8 +15,8 @@ from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from testkit.clusters import create_operator
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
-from tests.integration.cluster.test_isolation import connect_store
-from tests.integration.node.test_monitoring import scrape_samples, sum_samples
+from testkit.operations import connect_store
+from tests.integration.node.observation import scrape_samples, sum_samples
 
 
 async def send_heartbeats(cluster, node, health):

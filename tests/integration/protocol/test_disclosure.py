@@ -15,10 +15,10 @@ from rookfl.protocol.disclosure import DISCLOSURES, Audience, can_disclose
 from testkit.jobs import Device, Job, create_config, send_request
 from testkit.regressions import is_paused, wait_for_status
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
-from tests.integration.aggregator.test_outliers import DELTA, MODEL
-from tests.integration.auth.test_access import create_named_client
-from tests.integration.coordinator.test_webhook import Receiver, run_webhook_cluster
-from tests.integration.protocol.test_openapi import OPERATIONS
+from tests.integration.aggregator.outlier_inputs import DELTA, MODEL
+from tests.integration.coordinator.webhook_receiver import Receiver, run_webhook_cluster
+from tests.integration.operators import create_named_client
+from tests.integration.protocol.operations import OPERATIONS
 
 DEVICE_COUNT = 4
 LOCALE, APP_VERSION = "kl-GL", "marker-build"

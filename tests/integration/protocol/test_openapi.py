@@ -13,15 +13,8 @@ import pytest
 from rookfl.client import RefusalError, Response, TrainingResult
 from rookfl.cluster.archive import DirectoryArchive
 from rookfl.protocol import access, administration, device, evaluations, metrics, operator
-from rookfl.protocol.openapi import format_description
 from testkit.jobs import Job, create_config, encode_values, send_request
-
-DESCRIPTION = json.loads(format_description("test"))
-OPERATIONS = {
-    (method.upper(), path): operation
-    for path, item in DESCRIPTION["paths"].items()
-    for method, operation in item.items()
-}
+from tests.integration.protocol.operations import DESCRIPTION, OPERATIONS
 
 
 def validate_value(value, schema):

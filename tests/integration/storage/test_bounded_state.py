@@ -25,9 +25,10 @@ from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from rookfl.storage.state.records import format_head_key
 from testkit.jobs import Job, create_config, encode_values
+from testkit.operations import connect_store
 from testkit.releases import create_release_prefix, run_release
-from tests.integration.cluster.test_isolation import check_job_publishes, connect_store
-from tests.integration.storage.test_state_replica import Reader
+from tests.integration.cluster_state import check_job_publishes
+from tests.integration.storage.state_reader import Reader
 
 MODEL = encode_values({"w": [0]})
 TRAINING = {"notes": "x" * 14_000}

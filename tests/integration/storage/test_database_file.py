@@ -8,12 +8,12 @@ from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.storage.etcd.database_file import DatabaseFile
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
-from tests.integration.etcd_supervisor import test_etcd_membership
-from tests.integration.etcd_supervisor.test_etcd_disk_faults import PAGE_SIZE, zero_block
-from tests.integration.etcd_supervisor.test_etcd_membership import wait_until
+from tests.integration.etcd_supervisor import member_group
+from tests.integration.etcd_supervisor.disk_damage import PAGE_SIZE, zero_block
+from tests.integration.etcd_supervisor.member_group import wait_until
 from tests.programs import ETCD_3_5, require_program
 
-create_group = test_etcd_membership.create_group
+create_group = member_group.create_group
 
 
 @pytest.mark.parametrize("program", [None, ETCD_3_5])

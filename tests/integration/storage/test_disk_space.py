@@ -2,48 +2,23 @@
 
 import asyncio
 import contextlib
-import tomllib
 
 import aiohttp
 import numpy as np
 import pytest
-import tomli_w
-from prometheus_client.parser import text_string_to_metric_families
 
 from rookfl.cluster.local import LocalCluster
-from rookfl.core.config import merge_tables
 from testkit.jobs import Job, create_config, encode_values, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
+from tests.integration.node.observation import (
+    change_node_files,
+    get_path,
+    read_log,
+    read_metric,
+    wait_for_metric,
+)
 
 DELTA = {"a": [1, 1], "b": [1]}
-
-
-def change_node_files(cluster, names, **changes):
-    for name in names:
-        path = cluster.directory / name / "node.toml"
-        path.write_text(tomli_w.dumps(merge_tables(tomllib.loads(path.read_text()), changes)))
-
-
-def read_log(cluster, name):
-    return (cluster.directory / name / "node.log").read_text()
-
-
-async def get_path(job, name, path):
-    url = job.cluster.read_node_config(name).listener.url + path
-    token = (job.cluster.directory / "secrets" / "monitoring.token").read_text().strip()
-    return await send_request(job.transport, "GET", url, token, is_retried=False)
-
-
-async def read_metric(job, name, metric_name):
-    families = text_string_to_metric_families((await get_path(job, name, "/metrics")).body.decode())
-    values = {sample.name: sample.value for family in families for sample in family.samples}
-    return values.get(f"rookfl_{metric_name}")
-
-
-async def wait_for_metric(job, name, metric_name, expected_value):
-    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-        while await read_metric(job, name, metric_name) != expected_value:  # noqa: ASYNC110
-            await asyncio.sleep(0.05)
 
 
 @pytest.fixture

@@ -15,7 +15,7 @@ from rookfl.http_server.acceptor import Acceptor
 from rookfl.node.health.monitor import HealthMonitor
 from testkit.http_server import start_server
 from testkit.waiting import wait_until
-from tests.unit.aggregator.test_transfers import (
+from tests.unit.aggregator.upload_bodies import (
     CAPACITY,
     CONTENT,
     SourceBody,
@@ -26,8 +26,8 @@ from tests.unit.aggregator.test_transfers import (
     wait_for_disk,
     wait_until_closed,
 )
-from tests.unit.http_server import test_admission
-from tests.unit.http_server.test_admission import send_request
+from tests.unit.http_server import admission_handler
+from tests.unit.http_server.admission_handler import send_request
 
 
 async def test_health_sampling_continues_after_descriptor_exhaustion():
@@ -42,7 +42,7 @@ async def test_health_sampling_continues_after_descriptor_exhaustion():
 
 async def handle_request(request):
     if request.path != "/check-in":
-        return await test_admission.handle_request(request)
+        return await admission_handler.handle_request(request)
     request.connection.admit_request(request.query)
     request.connection.allow_eviction()
     return await asyncio.Event().wait()

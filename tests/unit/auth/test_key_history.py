@@ -16,7 +16,7 @@ from rookfl.node.runtime import create_runtime
 from rookfl.system.errors import ClusterError
 from rookfl.system.serialization.config_files import ConfigError
 from testkit.waiting import wait_until
-from tests.unit.cluster.test_deployment import generate_files, read_files
+from tests.unit.cluster.generated_files import generate_files, read_files
 
 STEPS = 2 * ["add_key", "activate_key", "retire_key"]
 MESSAGE = "from before a rotation"

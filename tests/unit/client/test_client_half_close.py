@@ -9,7 +9,7 @@ import pytest
 
 from rookfl.auth.certificates import CertificateAuthority
 from rookfl.client import HttpTransport, Request, TransportError
-from tests.unit.client.test_client_transport import fetch_response
+from tests.unit.client.inputs import fetch_response
 
 
 # The timeout was lost if the body exceeded the kernel's buffers, and fitted in those of TLS.

@@ -23,7 +23,7 @@ from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.tensors import get_metadata
 from rookfl.tensors.model_import import import_model
 from rookfl.tensors.role_inference import decode_roles
-from tests.unit.client.test_client_training import ASSIGNMENT
+from tests.unit.client.inputs import ASSIGNMENT
 
 
 def create_module(dtype=torch.float32):

@@ -13,10 +13,8 @@ from msgspec import structs
 from rookfl.client import TrainingResult, decode_quantized
 from rookfl.client.flower import adapt_client
 from rookfl.client.training import check_metric_ranges, create_update, subtract_tensor
-from rookfl.protocol.device import Assignment, ModelVersion, RetryWindow
+from tests.unit.client.inputs import ASSIGNMENT
 
-MODEL_VERSION = ModelVersion(0, "digest", 0, "http://a/model")
-ASSIGNMENT = Assignment("job", 1, "", MODEL_VERSION, "http://a/update", 9, {}, RetryWindow(0, 0))
 BASE = {"w": np.array([1, 2], np.float32)}
 INTEGER_SCALARS = arrays.arrays(
     st.sampled_from([np.bool_, np.int8, np.uint8, np.int32, np.int64, np.uint64]), ()

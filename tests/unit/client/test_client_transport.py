@@ -16,6 +16,7 @@ from rookfl.http_server.messages import create_json_response
 from rookfl.simulator.network.pool import Network
 from testkit import http_server
 from testkit.http_server import HOST, start_server
+from tests.unit.client.inputs import fetch_response
 
 OK_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
 
@@ -39,11 +40,6 @@ async def serve_tcp(handle_connection):
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-
-
-async def fetch_response(transport, request):
-    async with transport.send_request(request) as response:
-        return response.status, await response.read_body()
 
 
 @pytest.fixture(params=["sdk", "simulator"])

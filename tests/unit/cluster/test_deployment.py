@@ -10,7 +10,6 @@ from unittest import mock
 
 import msgspec
 import pytest
-import tomli_w
 from cryptography import x509
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -19,8 +18,6 @@ from rookfl.auth import key_rings
 from rookfl.auth.certificates import read_hosts
 from rookfl.auth.key_rings import FileKeyRing, derive_key
 from rookfl.auth.secret_files import Secret, load_key_ring
-from rookfl.cluster.directory import ClusterDirectory
-from rookfl.cluster.inventory import Inventory, write_deployment
 from rookfl.cluster.rotation import SecretRotation
 from rookfl.core.config import merge_tables
 from rookfl.core.masking.policy import HolderPolicy
@@ -32,30 +29,10 @@ from rookfl.node.config import ListenerConfig
 from rookfl.node.listener import open_listener
 from rookfl.node.monitoring.log_file import MAX_LOG_BYTES
 from rookfl.system.errors import ClusterError
-from rookfl.system.serialization.config_files import ConfigError, read_config
+from rookfl.system.serialization.config_files import ConfigError
+from tests.unit.cluster.generated_files import generate_files, read_files
 
-INVENTORY = {
-    "coordinators": {f"c{index}": {"host": f"192.0.2.{index}"} for index in (1, 2, 3)},
-    "aggregators": {
-        "a1": {"host": "2001:db8::1"},
-        "a2": {
-            "host": "192.0.2.12",
-            "settings": {"listener": {"host": "0.0.0.0", "port": 443, "url": "https://a.example"}},
-        },
-    },
-}
 OLD_KEY, NEW_KEY = "o" * 32, "n" * 32
-
-
-def generate_files(directory, changes=None):
-    path = directory / "inventory.toml"
-    path.write_text(tomli_w.dumps(merge_tables(INVENTORY, changes or {})))
-    write_deployment(read_config(path, Inventory), directory / "production")
-    return ClusterDirectory(directory / "production")
-
-
-def read_files(directory):
-    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
 def test_each_node_gets_only_its_own_secrets(tmp_path):

@@ -1,38 +1,20 @@
 """The job record that a restore creates, and backups from a source that lacks blobs."""
 
-import numpy as np
 import pytest
 
 from rookfl.cluster.backup.saving import write_backup
 from rookfl.coordinator.api.restored_job import add_first_version, plan_restore
 from rookfl.core.config import JobConfig
-from rookfl.core.records.manifest import decode_manifest
-from rookfl.core.rounds import transitions
 from rookfl.core.settings.privacy import PrivacyConfig
-from rookfl.core.versions.publication import create_initial_version, derive_rollback
 from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest
+from tests.unit.cluster.version_history import create_history
 
 NEW_SALT = "1" * 32
 UNIX_TIME = 1_800_000_000
-
-
-def create_history(config, version_count):
-    """Return a backup, and its blobs by version and digest."""
-    publication = create_initial_version("job", config, {"a": np.ones(2, np.float32)})
-    job = transitions.create_job("job", "0" * 32, config, publication.record, 0.0)
-    publications = [publication]
-    for _ in range(version_count - 1):
-        record, blobs = publication.record, publication.blobs
-        manifest = decode_manifest(blobs[record.manifest_digest])
-        publication = derive_rollback(record, manifest, config, 0, blobs[record.model_digest])
-        job = transitions.add_version(job, publication.record)
-        publications.append(publication)
-    backup = JobBackup(encode_record(job), [item.record for item in publications])
-    return backup, [item.blobs for item in publications]
 
 
 def restore_backup(backup, blobs, tombstone=None, key_id=None, unix_time=UNIX_TIME):

@@ -13,7 +13,7 @@ from rookfl.coordinator.dashboard.attempts import compute_stage_seconds
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.node.monitoring.activity import Attempt
 from rookfl.protocol.errors import UnavailableError
-from tests.unit.coordinator.test_dashboard_records import ATTEMPTS, create_event
+from tests.unit.coordinator.attempt_events import ATTEMPTS, create_event
 
 
 def create_record(round_id, counts=None, events=None, opened_at=1.0):

@@ -17,27 +17,11 @@ from rookfl.core.records.evaluation import MetricMean, MetricSummary
 from rookfl.core.records.quality import Regression
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.nodes import Heartbeat, Node
-from rookfl.node.monitoring.activity import Activity, Attempt, Event, RequestCounts, StratumCounts
+from rookfl.node.monitoring.activity import Activity, Attempt, RequestCounts, StratumCounts
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.snapshot import Snapshot
 from testkit.guarded_job import create_record
-
-COUNTS = st.dictionaries(st.sampled_from("abc"), st.integers(1, 9))
-ATTEMPTS = st.builds(
-    Attempt,
-    abort_count=st.integers(0, 9),
-    strata=st.sampled_from([{}, {"a": StratumCounts(9, 1)}]),
-    stratum_update_counts=COUNTS,
-    quorum_reached_at=st.none() | st.floats(1, 9),
-    requests=st.dictionaries(
-        st.sampled_from("xy"), st.builds(RequestCounts, st.integers(0, 9), COUNTS)
-    ),
-)
-
-
-def create_event(time):
-    return Event("node_down", "aggregator-0 stopped sending heartbeats", time, time)
-
+from tests.unit.coordinator.attempt_events import ATTEMPTS, create_event
 
 ACTIVITIES = st.builds(
     Activity,

@@ -9,7 +9,7 @@ from rookfl.coordinator.dashboard import history
 from rookfl.core.config import JobConfig
 from rookfl.storage.state.records import decode_job
 from rookfl.storage.state.versions import PAGE_SIZE
-from tests.unit.cluster.test_restore import create_history
+from tests.unit.cluster.version_history import create_history
 
 
 async def test_pages_show_a_bounded_sample_of_a_growing_history(monkeypatch):

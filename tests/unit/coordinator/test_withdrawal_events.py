@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from rookfl.coordinator.releases.outbox import _describe_changes
 from rookfl.core.records.releases import MAX_RELEASE_COUNT, withdraw_release
-from tests.unit.core.records.test_releases import create_history
+from tests.unit.core.records.release_history import create_history
 
 
 def test_each_release_that_a_withdrawal_skips_has_an_event():

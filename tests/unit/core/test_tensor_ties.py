@@ -18,7 +18,7 @@ from rookfl.core.versions.verification import verify_version
 from rookfl.tensors import InvalidModelError, get_schema
 from rookfl.tensors.role_inference import encode_roles
 from testkit.formats import downgrade_config
-from tests.unit.core.privacy.test_privacy import get_model, publish_round
+from tests.unit.core.privacy.publications import get_model, publish_round
 
 SECURE = JobConfig(
     secure_aggregation=SecureAggregationConfig(), optimizer=AverageConfig(), format_version=5

@@ -17,29 +17,14 @@ from rookfl.client.http.transport import HandshakeClosedError, HttpTransport, Re
 from rookfl.http_server import acceptor, handshakes
 from rookfl.http_server import server as server_module
 from rookfl.http_server.connections import MAX_COUNT_PER_DEVICE
-from rookfl.http_server.messages import create_json_response
 from rookfl.http_server.scheduler import Scheduler
 from rookfl.http_server.tls import TlsStream
 from rookfl.node.config import TlsConfig
 from rookfl.simulator.network.pool import Network
-from testkit.http_server import HOST, read_response, start_server
+from testkit.http_server import HOST, start_server
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import wait_until
-
-
-async def handle_request(request):
-    if device_id := request.query:
-        request.connection.admit_request(device_id)
-    if request.path == "/invite":
-        request.connection.prioritize_client()
-    if request.path == "/hold":
-        await asyncio.Event().wait()
-    return create_json_response("served")
-
-
-async def send_request(connection, target):
-    connection[1].write(f"GET {target} HTTP/1.1\r\n\r\n".encode())
-    return await read_response(connection[0])
+from tests.unit.http_server.admission_handler import handle_request, send_request
 
 
 class BlockedHandshakes:

@@ -3,12 +3,9 @@
 import asyncio
 import contextlib
 import gzip
-import hashlib
 import json
-import random
 import socket
 import ssl
-from http import HTTPStatus
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -22,43 +19,23 @@ from rookfl.client.http import transport as transport_module
 from rookfl.http_server import bodies
 from rookfl.http_server import server as server_module
 from rookfl.http_server import stream as stream_module
-from rookfl.http_server.bodies import read_body
-from rookfl.http_server.messages import Response, create_json_response
 from testkit.http_server import HOST, read_response, start_server
 from testkit.waiting import wait_until
+from tests.unit.http_server.device_handler import (
+    LARGE_CONTENT,
+    MAX_SIZE,
+    build_request,
+    get_digest,
+    handle_request,
+)
 
-MAX_SIZE = 2**20
 TCP_RTO_MAX_MS = 44
-LARGE_CONTENT = random.Random(0).randbytes(MAX_SIZE)
-
-
-async def handle_request(request):
-    if request.path == "/download":
-        return Response(HTTPStatus.OK, {}, LARGE_CONTENT * 8)
-    if request.path == "/unread":
-        return create_json_response("unread")
-    return create_json_response(get_digest(await read_body(request.body, MAX_SIZE)))
-
-
-def get_digest(content):
-    return hashlib.sha256(content).hexdigest()
 
 
 @contextlib.asynccontextmanager
 async def connect_to_server(use_tls=False):
     async with start_server(handle_request, use_tls) as server:
         yield await server.connect()
-
-
-def build_request(content, chunk_size=None, is_compressed=False, path="/"):
-    head = f"PUT {path} HTTP/1.1\r\nHost: test\r\n"
-    if is_compressed:
-        head, content = head + "Content-Encoding: gzip\r\n", gzip.compress(content)
-    if chunk_size is None:
-        return f"{head}Content-Length: {len(content)}\r\n\r\n".encode() + content
-    chunks = [content[start : start + chunk_size] for start in range(0, len(content), chunk_size)]
-    framed = b"".join(b"%x\r\n%b\r\n" % (len(chunk), chunk) for chunk in [*chunks, b""])
-    return f"{head}Transfer-Encoding: chunked\r\n\r\n".encode() + framed
 
 
 def exchange_request(request):

@@ -11,7 +11,7 @@ from rookfl.http_server import server as server_module
 from rookfl.node import http_protocol
 from testkit.http_server import HOST, read_response, start_server
 from testkit.waiting import wait_until
-from tests.unit.http_server.test_device_http import (
+from tests.unit.http_server.device_handler import (
     LARGE_CONTENT,
     build_request,
     get_digest,

@@ -7,7 +7,7 @@ import pytest
 from rookfl.node import reload
 from rookfl.system.serialization.config_files import ConfigError
 from testkit.waiting import wait_until
-from tests.unit.cluster.test_deployment import generate_files
+from tests.unit.cluster.generated_files import generate_files
 
 
 async def test_invalid_file_is_ignored_until_it_is_valid(tmp_path, monkeypatch, caplog):

@@ -3,10 +3,8 @@
 import stat
 import subprocess
 import sys
-import tomllib
 
 import pytest
-import tomli_w
 
 from rookfl.cli.common.options import (
     CommandError,
@@ -18,17 +16,7 @@ from rookfl.cluster.node_files import NodeAddress, write_cluster_files
 from rookfl.node.config import AggregatorConfig, CoordinatorConfig
 from rookfl.system.errors import ClusterError
 from rookfl.system.serialization.config_files import ConfigError, read_config
-
-
-def edit_node_file(cluster, name, dotted_key, value):
-    path = cluster.directory / name / "node.toml"
-    root = table = tomllib.loads(path.read_text())
-    *table_names, key = dotted_key.split(".")
-    for table_name in table_names:
-        table = table[table_name]
-    table[key] = value
-    path.write_text(tomli_w.dumps(root))
-    return path
+from tests.unit.cluster.generated_files import edit_node_file
 
 
 @pytest.mark.parametrize(

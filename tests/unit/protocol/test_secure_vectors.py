@@ -1,8 +1,5 @@
 """The Python client against clients/secure_vectors.json."""
 
-import json
-from pathlib import Path
-
 import msgspec
 import numpy as np
 import pytest
@@ -12,11 +9,9 @@ from rookfl.client.secure.history import ReportHistory
 from rookfl.core.masking.descriptor import Attempt, Descriptor, MaskingError
 from rookfl.core.masking.endorsements import ListedUpdate
 from rookfl.core.secure.encoding import UnusableUpdateError
-from rookfl.protocol.secure.masks import get_packed_size
-from rookfl.protocol.secure.reports import create_report, parse_report
+from rookfl.protocol.secure.reports import create_report
 from testkit.secure_vectors import HOLDERS, encode_vector_update
-
-VECTORS = json.loads((Path(__file__).parents[3] / "clients/secure_vectors.json").read_text())
+from tests.unit.protocol.secure_vectors import VECTORS, check_report
 
 
 def parametrize_vectors(section):
@@ -74,15 +69,3 @@ def test_report_bytes(vector):
         list(map(bytes.fromhex, vector["seeds"])),
     )
     check_report(vector, content)
-
-
-def check_report(vector, content):
-    descriptor = msgspec.convert(vector["descriptor"], Descriptor)
-    expected_content, size = bytes.fromhex(vector["report"]), get_packed_size(descriptor)
-    assert (len(content), content[-size:]) == (len(expected_content), expected_content[-size:])
-    # The library draws its own ephemeral keys, so envelopes are compared by their plaintext.
-    actual, expected = (parse_report(descriptor, item) for item in (content, expected_content))
-    assert actual.header == expected.header
-    for index in descriptor.holder_indices:
-        opened = [HOLDERS.open_envelope(descriptor, item, index) for item in (actual, expected)]
-        assert opened[0] == opened[1]

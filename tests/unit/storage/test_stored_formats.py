@@ -2,7 +2,6 @@
 
 import itertools
 import shutil
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -16,9 +15,7 @@ from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state import records
 from rookfl.tensors import count_parameters, decode_tensors, get_schema
 from tests.unit.core.builders import publish_updates
-
-FIXTURE_DIRECTORY = Path(__file__).parent / "format_1"
-JOB_RECORD = (FIXTURE_DIRECTORY / "job.msgpack").read_bytes()
+from tests.unit.storage.format_1_job import FIXTURE_DIRECTORY, JOB_RECORD
 
 
 def decode_job(content):

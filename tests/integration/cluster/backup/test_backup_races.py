@@ -16,7 +16,7 @@ from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.records.releases import list_pinned_models
 from rookfl.protocol.errors import RefusalError
 from testkit.jobs import Job, create_config
-from tests.integration.coordinator.test_blob_recovery import get_job_directory, publish_versions
+from tests.integration.coordinator.blobs import get_job_directory, publish_versions
 
 
 @pytest.fixture

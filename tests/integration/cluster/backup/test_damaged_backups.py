@@ -31,12 +31,11 @@ from rookfl.system.file_lock import lock_file
 from testkit.clusters import create_operator
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
+from testkit.operations import delete_job, run_command
 from testkit.waiting import wait_until
-from tests.integration.coordinator.test_blob_recovery import get_job_directory, publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.coordinator.test_retention import run_command
-from tests.integration.storage.test_disk_space import change_node_files, read_log, wait_for_metric
-from tests.unit.cluster.test_restore import create_history
+from tests.integration.coordinator.blobs import get_job_directory, publish_versions
+from tests.integration.node.observation import change_node_files, read_log, wait_for_metric
+from tests.unit.cluster.version_history import create_history
 
 
 async def test_source_without_sums_and_states_keeps_every_model(create_job, tmp_path):

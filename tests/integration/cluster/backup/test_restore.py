@@ -25,11 +25,11 @@ from rookfl.storage.state.records import JOB_PREFIX, decode_job, encode_record
 from rookfl.storage.state.replica import _TRUNCATION_KEY
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, decode_values
-from tests.integration.coordinator.leader import test_privacy
-from tests.integration.coordinator.test_blob_recovery import get_job_directory, publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.coordinator.test_retention import list_etcd_keys, run_command
-from tests.unit.cluster.test_restore import create_history
+from testkit.operations import delete_job, run_command
+from tests.integration.coordinator.blobs import get_job_directory, publish_versions
+from tests.integration.coordinator.leader import private_rounds
+from tests.integration.operators import list_etcd_keys
+from tests.unit.cluster.version_history import create_history
 
 
 async def test_long_history_is_restored_without_entering_etcd(create_cluster, transport, tmp_path):
@@ -99,13 +99,15 @@ async def test_expiry_keeps_the_archive_of_another_job_with_the_same_id(create_j
 
 async def test_second_restore_of_a_backup_cannot_spend_a_budget_again(cluster, transport, tmp_path):
     job = Job(cluster, transport)
-    await job.create(test_privacy.create_private_config(4, min_separation=3), test_privacy.MODEL)
-    await test_privacy.publish_round(job, "abc", 1)
+    await job.create(
+        private_rounds.create_private_config(4, min_separation=3), private_rounds.MODEL
+    )
+    await private_rounds.publish_round(job, "abc", 1)
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
     await restore_job(job.operator, job.job_id, tmp_path)
     version = (await job.operator.resume_job(job.job_id)).latest.version
-    await test_privacy.publish_round(job, "def", version + 1)
+    await private_rounds.publish_round(job, "def", version + 1)
     await delete_job(job)
 
     status = await restore_job(job.operator, job.job_id, tmp_path)

@@ -18,13 +18,13 @@ from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest
 from testkit.jobs import Job, create_config, decode_values
+from testkit.operations import delete_job, run_command
 from testkit.regressions import assert_flagged, create_trained_job, report_regression
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
-from tests.integration.coordinator.leader import test_privacy
-from tests.integration.coordinator.test_blob_recovery import get_job_directory, publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.coordinator.test_retention import run_command
-from tests.unit.cluster.test_restore import create_history
+from tests.integration.cluster.backup.cyclic_jobs import restore_first_of_cyclic_jobs
+from tests.integration.coordinator.blobs import get_job_directory, publish_versions
+from tests.integration.coordinator.leader import private_rounds
+from tests.unit.cluster.version_history import create_history
 
 
 async def test_first_resume_after_a_restore_accepts_no_regression(create_job, tmp_path):
@@ -42,7 +42,9 @@ async def test_first_resume_after_a_restore_accepts_no_regression(create_job, tm
 
 async def back_up_private_job(cluster, transport, directory):
     job = Job(cluster, transport)
-    await job.create(test_privacy.create_private_config(4, min_separation=3), test_privacy.MODEL)
+    await job.create(
+        private_rounds.create_private_config(4, min_separation=3), private_rounds.MODEL
+    )
     await back_up_job(job.operator, job.job_id, directory)
     await delete_job(job)
     return job
@@ -165,30 +167,6 @@ async def test_cyclic_release_of_a_version_without_its_manifest_is_refused(creat
 
     with pytest.raises(RefusalError, match="whose model the cluster lacks"):
         await restore_job(job.operator, job.job_id, tmp_path, served_release=1)
-
-
-async def restore_first_of_cyclic_jobs(create_job, directory):
-    """The restored job has released its version 0, and then versions 1 and 2 of the absent one.
-
-    `directory / "old"` has a backup of the absent job without those two.
-    """
-    job, source = await create_job(1, 1, {"a": [7, 8], "b": [9]}), await create_job(1, 1)
-    await back_up_job(job.operator, source.job_id, directory / "old")
-    await publish_versions(source, 2)
-    await job.operator.release_version(job.job_id, 0, skip_gate=True)
-    for version in (1, 2):
-        await job.operator.release_version(
-            job.job_id, version, source_job_id=source.job_id, skip_gate=True
-        )
-    await job.operator.release_version(source.job_id, 0, source_job_id=job.job_id, skip_gate=True)
-    for item in (job, source):
-        await back_up_job(job.operator, item.job_id, directory)
-    for item, number in (job, 3), (job, 4), (job, 5), (source, 1):
-        await job.operator.withdraw_release(item.job_id, number)
-    for item in (job, source):
-        await delete_job(item)
-    await restore_job(job.operator, job.job_id, directory, served_release=3)
-    return job, source
 
 
 async def assert_withdrawal_serves_own_model(job):

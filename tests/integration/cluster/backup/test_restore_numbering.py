@@ -17,11 +17,11 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.tensors import compute_digest
 from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, create_config, decode_values
+from testkit.operations import delete_job, run_command
 from testkit.restores import delete_and_restore_job
 from testkit.waiting import wait_until
-from tests.integration.coordinator.test_blob_recovery import get_job_directory, publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.coordinator.test_retention import list_etcd_keys, run_command
+from tests.integration.coordinator.blobs import get_job_directory, publish_versions
+from tests.integration.operators import list_etcd_keys
 
 
 async def publish_version(job, value=1):

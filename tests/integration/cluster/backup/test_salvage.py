@@ -24,10 +24,10 @@ from rookfl.storage.state.records import JOB_PREFIX, format_version_key
 from rookfl.system.errors import ClusterError
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
-from tests.integration.coordinator.test_blob_recovery import get_job_directory, publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.etcd_supervisor.test_etcd_disk_faults import PAGE_SIZE, zero_block
-from tests.unit.cluster.test_restore import create_history
+from testkit.operations import delete_job
+from tests.integration.coordinator.blobs import get_job_directory, publish_versions
+from tests.integration.etcd_supervisor.disk_damage import PAGE_SIZE, zero_block
+from tests.unit.cluster.version_history import create_history
 
 
 @pytest.fixture

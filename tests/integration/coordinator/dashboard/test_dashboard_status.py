@@ -12,14 +12,14 @@ from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from testkit.jobs import Job, create_config
-from tests.integration.cluster.test_isolation import connect_store
+from testkit.operations import connect_store
 from tests.integration.coordinator.dashboard.browser import (
     assert_no_horizontal_overflow,
     locate_node,
     open_job,
     sign_in,
 )
-from tests.integration.storage.test_disk_space import change_node_files
+from tests.integration.node.observation import change_node_files
 
 AGE_PATTERN = re.compile(r"This page is stale: [1-9]\d* s old")
 

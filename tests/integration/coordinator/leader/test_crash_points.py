@@ -9,10 +9,9 @@ from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import AverageConfig
 from testkit.jobs import Job, create_config, list_update_ids
 from tests.integration import crash_points
+from tests.integration.coordinator.leader.job_setup import LARGE_VALUE_COUNT
 
 GROUP_COUNT = 4
-# With this many values, the aggregators add slices and every coordinator derives the version.
-LARGE_VALUE_COUNT = 2**17 + 1
 LARGE_MODEL_POINTS = [
     "after_close_shard",
     "before_derive_version",

@@ -12,10 +12,10 @@ from rookfl.core.records.health import NodeHealth
 from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.snapshot import Snapshot
-from tests.integration.etcd_supervisor import test_etcd_membership
-from tests.integration.etcd_supervisor.test_etcd_membership import wait_until
+from tests.integration.etcd_supervisor import member_group
+from tests.integration.etcd_supervisor.member_group import wait_until
 
-create_group = test_etcd_membership.create_group
+create_group = member_group.create_group
 
 
 def create_view(peer_urls, live_count):

@@ -1,6 +1,5 @@
 """Models with the tensors that real frameworks save, trained through a running cluster."""
 
-import asyncio
 import json
 
 import numpy as np
@@ -11,13 +10,7 @@ from rookfl.core.config import AdamConfig, AdaptiveConfig
 from rookfl.protocol.encodings import encode_quantized
 from rookfl.tensors import decode_tensors, encode_tensors
 from testkit.jobs import encode_values
-
-
-async def run_rounds(job, train, round_count):
-    for version in range(1, round_count + 1):
-        await asyncio.gather(*(device.client.run_round(train) for device in job.devices))
-        await job.wait_for_values(version)
-    return decode_tensors(await job.operator.get_model(job.job_id, round_count))
+from tests.integration.coordinator.leader.job_setup import run_rounds
 
 
 async def test_counter_takes_the_rounded_mean_and_keeps_its_dtype(create_job):

@@ -1,51 +1,24 @@
 """A private job on a real cluster: its participation limit, noise, budget and refusals."""
 
 import asyncio
-import itertools
 import sys
 
 import numpy as np
 import pytest
 
 from rookfl.cluster.local import LocalCluster
-from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.tensors import decode_tensors
-from testkit.jobs import WAIT_TIMEOUT_SECONDS, Device, Job, create_config, send_request
+from testkit.jobs import Device, Job, send_request
 from testkit.waiting import wait_until
 from tests.integration import crash_points
-
-SIZE = 5000
-MODEL = {"w": [0] * SIZE}
-UPDATE = {"w": [1] * SIZE}
-
-
-def create_private_config(round_count, min_separation=None, **changes):
-    privacy = PrivacyConfig(5, 1e-8, round_count, min_separation)
-    return create_config(3, 2, privacy=privacy, clip_norm=2.0, max_example_count=1, **changes)
-
-
-async def open_round(job, device_ids):
-    """Check in all of `device_ids`, and return the three that are invited."""
-    devices = {device_id: Device(job, device_id) for device_id in device_ids}
-    tasks = [asyncio.create_task(device.join_round()) for device in devices.values()]
-    try:
-        for task in itertools.islice(asyncio.as_completed(tasks, timeout=WAIT_TIMEOUT_SECONDS), 3):
-            await task
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-    invited = {name: device for name, device in devices.items() if device.assignment}
-    job.devices = list(invited.values())
-    return set(invited)
-
-
-async def publish_round(job, device_ids, version):
-    invited = await open_round(job, device_ids)
-    await job.report_updates(*[(UPDATE, 1)] * 3)
-    await job.wait_for_values(version)
-    return invited
+from tests.integration.coordinator.leader.private_rounds import (
+    MODEL,
+    UPDATE,
+    create_private_config,
+    open_round,
+    publish_round,
+)
 
 
 async def test_limit_and_noise_survive_leader_crashes(tmp_path, transport):

@@ -12,7 +12,7 @@ from testkit.conformance import list_check_ins
 from testkit.device_process import start_device_process
 from testkit.fault_proxy import FaultProxy
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
-from tests.integration.client.test_conformance import get_device_command
+from tests.integration.client.device_programs import get_device_command
 
 
 @pytest.mark.parametrize("language", ["python", "javascript", "kotlin"])

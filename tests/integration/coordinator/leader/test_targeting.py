@@ -11,27 +11,17 @@ from playwright.async_api import expect
 from rookfl.client import AsyncDeviceClient, RefusalError, TrainingResult
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.config import JobConfig, SourceConfig, TargetingConfig
-from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.settings.targeting import compute_percentile
 from rookfl.protocol.device import Rejection
-from testkit.jobs import Device, Job, create_config, decode_values, send_request
+from testkit.jobs import Device, Job, create_config, decode_values
+from testkit.operations import delete_job, run_command
 from testkit.releases import create_release_prefix
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from tests.integration.client.device_programs import JAVASCRIPT_CLIENT
+from tests.integration.coordinator.blobs import publish_versions
 from tests.integration.coordinator.dashboard.browser import assert_no_horizontal_overflow, open_job
-from tests.integration.coordinator.releases.test_releases import JAVASCRIPT_CLIENT
-from tests.integration.coordinator.test_blob_recovery import publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.coordinator.test_retention import run_command
+from tests.integration.coordinator.leader.job_setup import PRIVATE, refresh_aggregators
 from tests.programs import require_program
-
-PRIVATE = {"privacy": PrivacyConfig(epsilon=8, delta=1e-6, round_count=4), "clip_norm": 1.0}
-
-
-async def refresh_aggregators(job):
-    """A linearizable read updates the snapshot from which an aggregator routes."""
-    for url in job.cluster.device_urls:
-        target = f"{url}/v1/jobs/{job.job_id}/latest"
-        await send_request(job.transport, "GET", target, job.devices[0].token)
 
 
 def create_arm(entry, start, end, **keys):

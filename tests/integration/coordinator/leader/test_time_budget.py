@@ -4,7 +4,7 @@ import asyncio
 
 from rookfl.protocol import device
 from testkit.jobs import encode_values
-from tests.integration.aggregator.test_invited_rounds import wait_for_reply
+from tests.integration.aggregator.invitations import wait_for_reply
 
 READY = {
     "download_bytes_per_second": 1e6,

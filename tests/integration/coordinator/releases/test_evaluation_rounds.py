@@ -33,14 +33,14 @@ from testkit.jobs import (
     encode_values,
     send_request,
 )
+from testkit.operations import delete_job
 from testkit.releases import SETTINGS, create_release_prefix, run_released_devices
-from tests.integration.client.test_javascript import EXAMPLE, start_node
+from tests.integration.client.device_programs import EXAMPLE, start_node
 from tests.integration.coordinator.dashboard.browser import (
     assert_no_horizontal_overflow,
     expect,
     open_job,
 )
-from tests.integration.coordinator.test_job_deletion import delete_job
 
 
 async def wait_for_result(job, evaluation_id=1):

@@ -13,7 +13,7 @@ from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, Check
 from rookfl.protocol.disclosure import redact_evaluation
 from testkit.jobs import Device, Job, send_request
 from testkit.secure_jobs import create_secure_config
-from tests.integration.coordinator.leader.test_targeting import refresh_aggregators
+from tests.integration.coordinator.leader.job_setup import refresh_aggregators
 
 
 @pytest.fixture(scope="module")

@@ -7,9 +7,9 @@ import pytest
 from rookfl.client import RefusalError
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
+from testkit.operations import delete_job
 from testkit.regressions import assert_flagged, create_trained_job, report_regression, run_rounds
-from tests.integration.cluster.test_isolation import list_version_directories, wait_for_state
-from tests.integration.coordinator.test_job_deletion import delete_job
+from tests.integration.cluster_state import list_version_directories, wait_for_state
 
 
 async def test_rollback_keeps_the_flags_and_copies_them(create_job):

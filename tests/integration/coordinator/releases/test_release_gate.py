@@ -11,9 +11,9 @@ import pytest
 from rookfl.client import AsyncDeviceClient, Gate, RefusalError, TrainingResult
 from rookfl.core.config import TargetingConfig
 from testkit.guides import run_guide
-from tests.integration.auth.test_access import create_named_client
-from tests.integration.coordinator.leader.test_targeting import PRIVATE, refresh_aggregators
-from tests.integration.coordinator.test_blob_recovery import publish_versions
+from tests.integration.coordinator.blobs import publish_versions
+from tests.integration.coordinator.leader.job_setup import PRIVATE, refresh_aggregators
+from tests.integration.operators import create_named_client
 
 ROOT_DIRECTORY = Path(__file__).parents[4]
 

@@ -3,7 +3,6 @@
 import asyncio
 import json
 import subprocess
-from pathlib import Path
 
 import pytest
 from playwright.async_api import expect
@@ -13,19 +12,18 @@ from rookfl.cluster.backup.expiry import expire_blobs
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from testkit.jobs import Device, decode_values, send_request
-from tests.integration.auth.test_access import create_named_client
+from testkit.operations import delete_job, run_command
+from tests.integration.client.device_programs import JAVASCRIPT_CLIENT
+from tests.integration.coordinator.blobs import publish_versions
 from tests.integration.coordinator.dashboard.browser import (
     assert_no_horizontal_overflow,
     open_job,
     sign_in,
 )
-from tests.integration.coordinator.test_blob_recovery import publish_versions
-from tests.integration.coordinator.test_job_deletion import delete_job
-from tests.integration.coordinator.test_retention import list_etcd_keys, run_command
+from tests.integration.operators import create_named_client, list_etcd_keys
 from tests.programs import require_program
 
 RETENTION = {"retention": {"recent_version_count": 4, "versions_per_doubling": 0}}
-JAVASCRIPT_CLIENT = Path(__file__).parents[4] / "examples/javascript/client.mjs"
 
 
 async def fetch_release(job):

@@ -11,7 +11,7 @@ from rookfl.core.versions.publication import create_initial_version, derive_roll
 from rookfl.core.versions.verification import verify_version
 from testkit.formats import downgrade_config
 from tests.unit.core.builders import publish_updates
-from tests.unit.core.optimizers.test_optimizer_safety import get_model
+from tests.unit.core.optimizers.bigram_job import get_model
 
 DEVICE_COUNT, SHAPE = 40, (100, 16)
 CHANCE_METRICS, TRAINED_METRICS = {"accuracy": 0.002, "loss": 6.2}, {"accuracy": 0.3, "loss": 3.0}

@@ -6,11 +6,8 @@ from msgspec import structs
 from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.settings.optimizer import WhitenedConfig
 from testkit.formats import downgrade_config
-from tests.unit.core.privacy.test_private_optimizer import (
-    BigramJob,
-    create_random_model,
-    get_manifest,
-)
+from tests.unit.core.optimizers.bigram_job import BigramJob, create_random_model
+from tests.unit.core.privacy.publications import get_manifest
 
 
 @pytest.mark.parametrize(("format_version", "expected_count"), [(4, 4), (FORMAT_VERSION, 1)])

@@ -9,7 +9,7 @@ from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.protocol.encodings import decode_quantized, encode_quantized, find_exact_tensors
 from rookfl.tensors import flatten_tensors, get_schema, split_vector
 from testkit.reference.optimizers import compute_reference_step
-from tests.unit.core.aggregation.test_sum_precision import InProcessJob
+from tests.unit.core.aggregation.in_process_job import InProcessJob
 
 DEVICE_COUNT = 20
 CHANCE_METRICS = {"accuracy": 0.01, "loss": 4.6}

@@ -15,6 +15,7 @@ from rookfl.core.optimizers.whitened import is_model_trained
 from rookfl.core.settings.privacy import resolve_whitened_config
 from rookfl.tensors import flatten_tensors, get_schema
 from testkit.reference.optimizers import compute_reference_step
+from tests.unit.core.optimizers.shapes import SHAPES
 
 CONFIG = WhitenedConfig(
     learning_rate=0.5,
@@ -24,9 +25,6 @@ CONFIG = WhitenedConfig(
     decay_rounds=4,
     tail_rate_fraction=0.1,
     fine_tune=False,
-)
-SHAPES = st.one_of(
-    st.lists(st.integers(1, 5), max_size=4).map(tuple), st.sampled_from([(70, 130), (150, 65)])
 )
 
 

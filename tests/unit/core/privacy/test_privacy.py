@@ -14,15 +14,13 @@ from rookfl import tensors
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.planning import create_plan
-from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules
 from rookfl.core.devices.selection import compute_pseudonym
-from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.privacy import accounting, correlation, mechanism, noise
 from rookfl.core.privacy.plan import compute_max_contribution
 from rookfl.core.records.manifest import (
     LearningState,
     StratumHistory,
-    decode_manifest,
     encode_manifest,
 )
 from rookfl.core.settings.privacy import PrivacyConfig
@@ -34,9 +32,8 @@ from rookfl.core.versions.publication import (
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.system.serialization.config_files import ConfigError
+from tests.unit.core.privacy.publications import BUDGET, KEY, get_manifest, get_model, publish_round
 
-KEY = bytes(range(32))
-BUDGET = {"epsilon": 5, "delta": 1e-8}
 SIZE = 20_000
 MODEL = {"weight": np.zeros(SIZE, np.float32)}
 property_settings = settings(max_examples=60)
@@ -45,46 +42,6 @@ property_settings = settings(max_examples=60)
 def create_config(privacy=None, **changes):
     table = {"cohort_size": 4, "quorum": 2, "clip_norm": 3.0, "optimizer": {"kind": "average"}}
     return convert_job_config(table | {"privacy": BUDGET | (privacy or {})} | changes)
-
-
-def get_manifest(publication):
-    return decode_manifest(publication.blobs[publication.record.manifest_digest])
-
-
-def get_model(publication):
-    return tensors.decode_tensors(publication.blobs[publication.record.model_digest])
-
-
-def publish_round(parent, updates, config=None):
-    """`updates` maps a device ID to its delta and example count."""
-    manifest, round_id = get_manifest(parent), parent.record.round_id + 1
-    config = config or manifest.config
-    derive_plan = select_arithmetic(config).derive_plan
-    plan = derive_plan(config, manifest.learning_state, {("en/0", 0): config.cohort_size}, "none")
-    model, roles = decode_model(config, parent.blobs[parent.record.model_digest])
-    plan = add_tensor_rules(plan, config, model, roles)
-    size = count_sum_values(plan, tensors.get_schema(model))
-    accumulator = Accumulator(size)
-    for device_id, (delta, example_count) in updates.items():
-        accumulator.add_update(
-            np.broadcast_to(np.float32(delta), size),
-            config,
-            plan,
-            pseudonym=compute_pseudonym(KEY, round_id, device_id, has_tag=True).hex(),
-            update_id=device_id,
-            stratum="en/0",
-            example_count=example_count,
-        )
-    return select_arithmetic(config).derive_version(
-        parent.record,
-        parent.blobs,
-        round_id=round_id,
-        config=config,
-        plan=plan,
-        total=accumulator.total,
-        entries=accumulator.entries.values(),
-        noise_key=mechanism.derive_noise_key("secret", round_id, []),
-    )
 
 
 def publish_zeros(parent, device_ids):

@@ -12,7 +12,7 @@ from rookfl.core.secure.tail import TAIL_UNIT, split_tail
 from rookfl.protocol.disclosure import can_disclose
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import create_parameters
-from tests.unit.core.aggregation.test_sampling import CONFIG, PLAN, encode_update, parse_update
+from tests.unit.core.aggregation.sampled_updates import CONFIG, PLAN, encode_update, parse_update
 
 
 @mark_known_bug("crafted-secure-round")

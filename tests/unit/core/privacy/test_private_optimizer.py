@@ -13,61 +13,19 @@ from rookfl.core.privacy.correlation import DECAY, compute_noise_moments, correl
 from rookfl.core.privacy.optimizer import PrivateOptimizer
 from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.settings.privacy import PrivacyConfig
-from rookfl.core.versions.publication import derive_rollback
-from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import flatten_tensors, get_schema
 from testkit.formats import downgrade_config
 from testkit.reference.optimizers import compute_private_step
-from tests.unit.core.optimizers.test_optimizer_safety import (
+from tests.unit.core.optimizers.bigram_job import (
     BEST_ACCURACY,
     BigramJob,
-    compute_accuracy,
     create_converged_model,
     create_random_model,
 )
-from tests.unit.core.optimizers.test_whitened_optimizer import SHAPES
-from tests.unit.core.privacy.test_privacy import BUDGET, get_manifest, get_model, publish_round
-
-UPDATE_COUNT = 20
-
-
-def create_config(**optimizer):
-    """The mean has as much noise as that of 3,000 updates at an epsilon of about 1.5."""
-    return JobConfig(
-        cohort_size=UPDATE_COUNT,
-        quorum=UPDATE_COUNT,
-        privacy=PrivacyConfig(1000, 1e-8),
-        optimizer=WhitenedConfig(**optimizer),
-    )
-
-
-class PrivateJob(BigramJob):
-    def train_rounds(self, round_count):
-        models = [get_model(self.version)]
-        for _ in range(round_count):
-            self.parent = self.version
-            device_ids = [f"{self.parent.record.version}/{i}" for i in range(UPDATE_COUNT)]
-            updates = {key: (self._compute_delta(models[-1]), 8) for key in device_ids}
-            self.version = publish_round(self.parent, updates, self.config)
-            models.append(get_model(self.version))
-        return list(map(compute_accuracy, models))
-
-    def restore_version(self, target):
-        record, model = self.version.record, target.blobs[target.record.model_digest]
-        arguments = record, get_manifest(self.version), self.config, target.record.version, model
-        state = self.version.blobs.get(record.privacy_digest, b"")
-        optimizer_state = self.version.blobs.get(record.optimizer_digest)
-        self.version = derive_rollback(
-            *arguments,
-            privacy_state=state,
-            optimizer_state=optimizer_state,
-            random_tensors=get_manifest(target).random_tensors,
-        )
-
-    def is_version_rederived(self):
-        blobs = self.parent.blobs | self.version.blobs
-        return verify_version(self.version.record, self.parent.record, blobs).is_rederived
+from tests.unit.core.optimizers.shapes import SHAPES
+from tests.unit.core.privacy.private_job import PrivateJob, create_config
+from tests.unit.core.privacy.publications import BUDGET, get_manifest, get_model
 
 
 def iterate_noise(size):

@@ -28,7 +28,7 @@ from rookfl.storage.state.fleet_summaries import (
     encode_summary,
 )
 from rookfl.storage.state.records import encode_record, get_max_value_size
-from tests.unit.core.quality.test_gate import LOWER, create_group, create_scores
+from tests.unit.core.quality.gate_scores import LOWER, create_group, create_scores
 
 JOB = SimpleNamespace(
     job_id="job",

@@ -7,6 +7,7 @@ from hypothesis import given, strategies
 
 from rookfl.core.records import releases
 from rookfl.core.records.releases import ReleasedModel, ReleaseError
+from tests.unit.core.records.release_history import add_release, create_history, create_model
 
 COMMANDS = strategies.tuples(
     strategies.sampled_from(["add", "add", "extend", "withdraw", "restore"]),
@@ -15,25 +16,9 @@ COMMANDS = strategies.tuples(
 )
 
 
-def create_model(version):
-    return ReleasedModel("job", version, f"{version:064}", 1)
-
-
-def add_release(history, model, unix_time, percentage=100, evaluation_id=None):
-    release = releases.Release(0, model, unix_time, percentage, evaluation_id=evaluation_id)
-    return releases.add_release(history, release)
-
-
 def withdraw_release(history, number):
     fallback = next(iter(releases.list_fallbacks(history)), None)
     return releases.withdraw_release(history, number, 0, fallback)
-
-
-def create_history(*steps):
-    history = ()
-    for version, percentage in steps:
-        history = add_release(history, create_model(version), 0, percentage)
-    return history
 
 
 def select_releases(history, device_count):

@@ -6,7 +6,7 @@ import pytest
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds.budget import choose_budget
 from testkit.round_timing import Trait
-from tests.unit.core.rounds.test_time_budget import create_members, get_mean_seconds, run_rounds
+from tests.unit.core.rounds.budgeted_rounds import create_members, get_mean_seconds, run_rounds
 
 SIZE = 10**6
 FAST_MEMBERS = create_members("en/0", 5000, 1e6)

@@ -1,6 +1,5 @@
 """The budget and the close of format 4, for the simulator's default phones on a virtual clock."""
 
-import functools
 import itertools
 import types
 
@@ -22,8 +21,6 @@ from rookfl.core.rounds.close_rule import (
     is_close_due,
     is_nearly_complete,
 )
-from rookfl.core.settings.optimizer import WhitenedConfig
-from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.weighting.device_classes import classify_members, classify_update
 from rookfl.protocol.encodings import (
     encode_model_copy,
@@ -31,39 +28,17 @@ from rookfl.protocol.encodings import (
     estimate_transfer_sizes,
     find_exact_tensors,
 )
-from rookfl.simulator.population import Population
-from rookfl.simulator.scenario import Scenario
 from rookfl.tensors import encode_tensors
-from testkit.round_timing import Trait, time_rounds
-
-CONFIG = JobConfig(cohort_size=1500, quorum=700, min_row_fraction=1)
-PRIVATE_CONFIG = JobConfig(
-    privacy=PrivacyConfig(epsilon=5, delta=1e-8, round_count=100),
-    optimizer=WhitenedConfig(fine_tune=True),
+from testkit.round_timing import Trait
+from tests.unit.core.rounds.budgeted_rounds import (
+    CONFIG,
+    PRIVATE_CONFIG,
+    create_members,
+    get_mean_seconds,
+    run_rounds,
 )
-SMALL_SIZES = 2**19, 2**18
+
 OLD = {"is_old_client": True}
-
-
-@functools.cache
-def draw_phones(round_id):
-    population = Population(Scenario())
-    phones = map(population.derive_phone, range(round_id * 1500, (round_id + 1) * 1500))
-    return [(phone, population.draw_behavior(phone, round_id)) for phone in phones]
-
-
-@functools.cache
-def run_rounds(*traits, step_count=0):
-    return time_rounds(CONFIG, draw_phones, 7, traits, SMALL_SIZES, step_count)
-
-
-def get_mean_seconds(rounds):
-    return np.mean([round_.close_seconds for round_ in rounds])
-
-
-def create_members(stratum, count, bytes_per_second):
-    report = ReadyReport(bytes_per_second, bytes_per_second, 100, 32, follows_plan=True)
-    return [Member(stratum, True, report)] * count
 
 
 def choose_seconds(members, config=CONFIG):

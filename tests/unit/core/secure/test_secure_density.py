@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 
 from rookfl.core.versions.publication import InvalidRoundError
-from tests.unit.core.aggregation.test_delta_parts import (
+from tests.unit.core.aggregation.delta_parts import (
     DEVICE_COUNT,
     MODEL,
     SHAPE,
     create_delta,
     draw_gradients,
 )
-from tests.unit.core.aggregation.test_sum_precision import SECURE, InProcessJob
+from tests.unit.core.aggregation.in_process_job import SECURE, InProcessJob
 
 
 @pytest.mark.parametrize("has_controls", [False, True])

@@ -13,7 +13,7 @@ from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
 from testkit.masking import create_parameters
 from testkit.virtual_masking import VirtualMaskedSum
-from tests.unit.core.aggregation.test_sum_precision import SECURE, InProcessJob
+from tests.unit.core.aggregation.in_process_job import SECURE, InProcessJob
 
 VALUES = np.ones(1, np.float32)
 PARAMETERS = create_parameters(1, has_metric_factors=True)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from rookfl.tensors.control_variates import CONTROL_PREFIX
-from tests.unit.core.aggregation.test_sum_precision import SECURE, InProcessJob
+from tests.unit.core.aggregation.in_process_job import SECURE, InProcessJob
 
 DEVICE_COUNT = 24
 ADAM = {"optimizer": {"kind": "adam"}}

@@ -14,9 +14,9 @@ from rookfl.tensors import decode_tensors
 from testkit.formats import downgrade_config
 from testkit.reference.aggregation import ReferenceModel, SentUpdate
 from tests.robustness.update_checks import _derive_noises
-from tests.unit.core.optimizers.test_optimizer_safety import create_random_model
-from tests.unit.core.privacy.test_privacy import get_manifest, get_model
-from tests.unit.core.privacy.test_private_optimizer import PrivateJob, create_config
+from tests.unit.core.optimizers.bigram_job import create_random_model
+from tests.unit.core.privacy.private_job import PrivateJob, create_config
+from tests.unit.core.privacy.publications import get_manifest, get_model
 
 DELTA = 1e-6
 

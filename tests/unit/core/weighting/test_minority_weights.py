@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from rookfl.core.weighting import measured_weights
-from tests.unit.core.weighting import test_direction_classes
-from tests.unit.core.weighting.test_measured_weights import Fleet, Group
+from tests.unit.core.weighting import direction_fleet
+from tests.unit.core.weighting.measured_fleet import Fleet, Group
 
 
 @pytest.mark.parametrize("strata", [("en/0", "de/0"), ("en/0/north", "en/0/south")], ids=str)
@@ -22,7 +22,7 @@ def test_dropout_that_stratum_and_speed_predict_only_together_is_corrected(strat
 
 
 def test_small_group_with_most_of_the_text_has_most_of_the_weight():
-    fleet = test_direction_classes.Fleet()
+    fleet = direction_fleet.Fleet()
     fleet.is_heavy = np.arange(len(fleet.counts)) % 7 == 0
     # A seventh of the devices hold 57% of the text.
     fleet.counts = np.where(fleet.is_heavy, 512, 64).tolist()
@@ -32,7 +32,7 @@ def test_small_group_with_most_of_the_text_has_most_of_the_weight():
 
 
 def test_small_direction_class_of_heavy_writers_nears_the_weight_limit():
-    fleet = test_direction_classes.Fleet()
+    fleet = direction_fleet.Fleet()
     fleet.is_heavy = np.arange(len(fleet.counts)) % 13 == 0
     fleet.counts = np.where(fleet.is_heavy, 1024, 64).tolist()
     weights = fleet.run_rounds().weights
@@ -63,7 +63,7 @@ def test_only_a_plausible_count_of_many_devices_exceeds_the_cap(device_count, te
 
 
 def test_class_of_very_light_writers_does_not_halve_the_weight_limit(monkeypatch):
-    fleet = test_direction_classes.Fleet()
+    fleet = direction_fleet.Fleet()
     remainders = np.arange(len(fleet.counts)) % 8
     fleet.is_heavy, is_light = remainders == 0, remainders >= 6
     fleet.counts = np.select([fleet.is_heavy, is_light], [512, 8], 64).tolist()
