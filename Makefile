@@ -7,7 +7,7 @@ FLOWER_INSTALLED := build/flower/.installed
 # A test worker runs whole clusters, so it gets two cores. `nproc` would obey OMP_NUM_THREADS.
 TEST_WORKERS ?= $(shell cores=$$(OMP_NUM_THREADS= nproc); echo $$((cores >= 32 ? 16 : (cores + 1) / 2)))
 
-.PHONY: install demo test programs lint lock
+.PHONY: install demo check test programs lint lock
 
 # With PYTHONDONTWRITEBYTECODE, every start of an editable installation would compile the sources.
 install: $(INSTALLED)
@@ -16,6 +16,10 @@ install: $(INSTALLED)
 
 demo: install
 	$(BIN)/rookfl demo
+
+# The linters, and the tests that start no cluster.
+check: lint programs
+	$(BIN)/pytest --numprocesses auto --dist worksteal tests/unit tests/state_machine
 
 test: lint programs $(FLOWER_INSTALLED)
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist worksteal
