@@ -7,6 +7,7 @@ import aiohttp
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
+from rookfl.storage.state.job_records import encode_job, list_job_keys, load_job
 from rookfl.storage.state.replica import StateReplica
 from rookfl.storage.state.snapshot import Snapshot
 from testkit.deployment import run_rookfl
@@ -36,9 +37,10 @@ async def change_record(job, change):
     key = records.JOB_PREFIX + job.job_id
     async with connect_store(job.cluster) as store:
         while True:
-            content = await store.read_value(key)
-            if (changed := change(stored := records.decode_job(content))) == stored:
+            values = await store.transact(Transaction(key))
+            if (changed := change(stored := load_job(values, job.job_id))) == stored:
                 return
             # A replica also writes the change log, from which the nodes read job records.
-            transaction = Transaction((), {key: content}, {key: records.encode_record(changed)})
+            expected = {key: values.get(key) for key in list_job_keys(job.job_id)}
+            transaction = Transaction((), expected, encode_job(changed))
             await StateReplica(store).run_transaction(transaction, Snapshot())

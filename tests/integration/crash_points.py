@@ -19,6 +19,7 @@ from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.key_holder.attempt import AttemptState
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.storage.blobs import BlobStore
+from rookfl.storage.state.job_records import RoundRecord
 from rookfl.storage.state.view import ClusterView
 
 METHOD_STEPS = {
@@ -46,8 +47,8 @@ CRASH_POINTS = [f"{side}_{step}" for step in STEPS for side in ("before", "after
 
 def get_commit_step(view, expected, puts, *arguments):
     for record in puts.values():
-        if isinstance(record, Job):
-            phase = record.active_round.phase if record.active_round else "published"
+        if isinstance(job := record.job if isinstance(record, RoundRecord) else record, Job):
+            phase = job.active_round.phase if job.active_round else "published"
             return f"commit_{phase}"
         if isinstance(record, ShardHead):
             return "commit_drained_shard" if record.is_drained else "commit_shard"

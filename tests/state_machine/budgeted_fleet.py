@@ -12,7 +12,7 @@ from rookfl.core.devices.readiness import ReadyReport
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.protocol.device import Assignment, CheckIn, Invitation
 from rookfl.protocol.errors import RefusalError, RetryableError
-from rookfl.storage.state import records
+from rookfl.storage.state.job_records import load_job
 from tests.state_machine.environment import DEVICE
 from tests.state_machine.schedule import CONFIG
 from tests.state_machine.single_round import BODY
@@ -61,8 +61,7 @@ class Fleet:
         ]
 
     async def wait_until(self, condition):
-        key = records.JOB_PREFIX + JOB_ID
-        while not condition(job := records.decode_job(self.environment.values[key])):  # noqa: ASYNC110
+        while not condition(job := load_job(self.environment.values, JOB_ID)):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         return job
 

@@ -11,7 +11,7 @@ from rookfl.core.devices.readiness import ReadyReport
 from rookfl.core.records.rounds import Phase
 from rookfl.protocol.device import Assignment, CheckIn, Invitation, Rejection
 from rookfl.protocol.errors import RefusalError, RetryableError
-from rookfl.storage.state import records
+from rookfl.storage.state.job_records import load_job
 from tests.state_machine.deletion_steps import run_command
 from tests.state_machine.devices import SlowBody
 from tests.state_machine.environment import DEVICE
@@ -38,7 +38,7 @@ class Fleet:
 
     @property
     def job(self):
-        return records.decode_job(self.environment.values[records.JOB_PREFIX + JOB_ID])
+        return load_job(self.environment.values, JOB_ID)
 
     def add_devices(self, count, **fields):
         for device_id in map(str, range(len(self.tasks), len(self.tasks) + count)):

@@ -11,6 +11,7 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state import records
+from rookfl.storage.state.job_records import load_job
 from tests.state_machine.deletion_steps import MODEL, run_command
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.scenarios import run_scenario
@@ -47,7 +48,7 @@ def test_key_repeats_its_own_command_and_refuses_every_other():
     async def check_cluster(environment):
         for index, command in enumerate(COMMANDS):
             await send_command(environment, command, str(index))
-        record = environment.values[records.JOB_PREFIX + JOB_ID]
+        record = load_job(environment.values, JOB_ID)
         for (index, first), second in itertools.product(enumerate(COMMANDS), COMMANDS):
             if first is second:
                 await send_command(environment, second, str(index))
@@ -56,7 +57,7 @@ def test_key_repeats_its_own_command_and_refuses_every_other():
                     await send_command(environment, second, str(index))
         with pytest.raises(RefusalError, match="Idempotency-Key '0'"):
             await run_command(environment, "retention", "delete_job", JOB_ID, "0")
-        assert environment.values[records.JOB_PREFIX + JOB_ID] == record
+        assert load_job(environment.values, JOB_ID) == record
 
     run_scenario(check_cluster)
 
@@ -74,14 +75,14 @@ def test_repeated_command_does_not_change_a_later_job_with_the_same_id():
         for index in range(65):
             await delete_and_create_job(environment, f"delete {index}")
         await send_command(environment, ("commands", "set_state", "paused"), "pause")
-        record = environment.values[records.JOB_PREFIX + JOB_ID]
+        record = load_job(environment.values, JOB_ID)
         for index, command in enumerate(COMMANDS):
             if command[1] == "start_evaluation":
                 with pytest.raises(RefusalError, match="idempotency key"):
                     await send_command(environment, command, str(index))
             else:
                 await send_command(environment, command, str(index))
-        assert environment.values[records.JOB_PREFIX + JOB_ID] == record
+        assert load_job(environment.values, JOB_ID) == record
         await send_command(environment, ("commands", "set_state", "stopped"), "stop")
         await run_command(environment, "retention", "delete_job", JOB_ID, "delete 0")
         assert records.JOB_PREFIX + JOB_ID in environment.values
@@ -94,9 +95,7 @@ def test_key_without_a_digest_still_repeats_its_command():
         key = records.format_command_key(JOB_ID, "stored by 0.4.0")
         environment.values[key] = msgspec.msgpack.encode(True)
         await send_command(environment, ("commands", "roll_back", 0), "stored by 0.4.0")
-        assert (
-            records.decode_job(environment.values[records.JOB_PREFIX + JOB_ID]).latest.version == 0
-        )
+        assert load_job(environment.values, JOB_ID).latest.version == 0
 
     run_scenario(check_cluster)
 

@@ -15,6 +15,7 @@ from rookfl.cluster.audit import save_audit_log
 from rookfl.cluster.backup.files import BackupFile
 from rookfl.cluster.backup.saving import write_backup
 from rookfl.cluster.directory import CA_FILE, CERTIFICATE_FILE, KEY_FILE
+from rookfl.cluster.job_recovery import recover_job
 from rookfl.cluster.local import choose_loopback_address, find_free_ports
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.jobs import Job
@@ -27,7 +28,7 @@ from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import JobBackup
 from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.etcd.database_file import DatabaseFile, KeyRevision
+from rookfl.storage.etcd.database_file import DatabaseFile
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Entry, MetadataStore, Transaction
 from rookfl.storage.state import records
@@ -38,6 +39,7 @@ from rookfl.storage.state.evaluations import (
     get_retained_ids,
     read_evaluations,
 )
+from rookfl.storage.state.job_records import parse_job_id
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
 from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest, format_tombstone_key
 from rookfl.storage.state.version_recovery import VersionRecovery
@@ -85,20 +87,18 @@ async def salvage_jobs(
             )
         snapshot, job_entries = _decode_state(state.entries)
         jobs, reasons = dict[str, Job](), dict[str, str]()
-        for job_id in sorted({*blobs.list_job_ids(), *job_entries}):
+        for job_id in sorted({*blobs.list_job_ids(), *map(parse_job_id, job_entries)}):
             try:
                 # Blobs can outlast the deletion of a job, but version records cannot.
-                entry, prefix = job_entries.get(job_id), records.format_version_prefix(job_id)
+                entry = job_entries.get(records.JOB_PREFIX + job_id)
+                prefix = records.format_version_prefix(job_id)
                 if entry or database.is_damaged or await store.transact(Transaction(prefix)):
-                    job, is_intact = _select_job_record(job_id, entry, database)
+                    job, damage = recover_job(job_id, job_entries, database)
                     if database.is_damaged and await _apply_tombstone(job, database, blobs):
                         continue
                     jobs[job_id] = job
-                    if not is_intact:
-                        errors.append(
-                            f"the record of job {job_id!r} is damaged, so its newest intact copy "
-                            "is used, which may lack the last changes"
-                        )
+                    if damage:
+                        errors.append(damage)
             except (ProtocolError, ValueError) as error:
                 reasons[job_id] = str(error)
         for key in _list_damaged_keys(jobs.values(), database):
@@ -131,46 +131,19 @@ async def salvage_jobs(
 
 
 def _decode_state(entries: list[Entry]) -> tuple[Snapshot, dict[str, Entry]]:
-    """Return a snapshot without jobs, and the entries of the jobs by ID.
+    """Return a snapshot without jobs, and the entries of the jobs by key.
 
     A backup needs no record of a node or a shard, so damage to one must not cost a job.
     """
     snapshot, job_entries = Snapshot(), {}
     for entry in entries:
         if (key := entry.key).startswith(records.JOB_PREFIX):
-            job_entries[key.removeprefix(records.JOB_PREFIX)] = entry
+            job_entries[key] = entry
         # Heartbeats precede nodes, and every node of a snapshot needs one.
         elif key.removeprefix(records.NODE_PREFIX) in (key, *snapshot.heartbeats):
             with contextlib.suppress(ValueError):
                 snapshot = update_snapshot(snapshot, {key: entry.value})
     return snapshot, job_entries
-
-
-def _select_job_record(
-    job_id: str, entry: Entry | None, database: DatabaseFile
-) -> tuple[Job, bool]:
-    """Return the newest intact record, and whether that is `entry`, which etcd has served.
-
-    etcd serves the previous revision of a record if the key of the last one is damaged.
-    """
-    key, reason = records.JOB_PREFIX + job_id, "it has blobs, but no job record"
-    candidates: list[Entry | KeyRevision] = [entry] if entry else []
-    # The change log has a second copy of most revisions.
-    for name in (key, f"{records.CHANGE_PREFIX}keys/{key}"):
-        candidates += database.list_revisions(name)
-    for candidate in sorted(candidates, key=lambda item: -item.revision):
-        if not candidate.value and (candidate.key or "").endswith(key):
-            break  # Earlier revisions belong to a deleted job with this ID.
-        try:
-            if (
-                job := records.decode_job(candidate.value)
-            ).job_id != job_id or not job.recent_versions:
-                raise ValueError("job_id differs from the key, or recent_versions is empty")
-        except Exception as error:  # The migration of a damaged record can raise any error.
-            reason = f"its record cannot be decoded: {error!r}" if candidate is entry else reason
-        else:
-            return job, entry is not None and candidate.value == entry.value
-    raise ValueError(reason)
 
 
 async def _apply_tombstone(job: Job, database: DatabaseFile, blobs: BlobStore) -> bool:

@@ -14,7 +14,7 @@ class ShardFence:
     """Serves the attempts of one change. Until the seal, a shard can commit after any snapshot.
 
     The first attempts compare the shard heads, which has no effect if the coordinator fails. Many
-    busy shards would win every such race, so the fence then deletes their gate.
+    busy shards would win every such race, so it then deletes the key that their commits compare.
     """
 
     def __init__(self, view: ClusterView) -> None:
@@ -37,7 +37,7 @@ class ShardFence:
             self._comparison_count += 1
             return heads
         expected = snapshot.get_job_fence(job_id)
-        result = await self._view.commit(expected, {}, [records.format_gate_key(job_id)])
+        result = await self._view.commit(expected, {}, [records.format_shard_fence_key(job_id)])
         if result.get_expected(*expected) == expected:
             self._fenced_round = changed.salt, active.round_id
         return None

@@ -30,8 +30,8 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import (
     decode_record,
     encode_record,
-    format_gate_key,
     format_head_key,
+    format_shard_fence_key,
 )
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.notifications import Signal, wait_for_event
@@ -325,10 +325,10 @@ class Shard:
         if content is None or decode_record(content, ShardHead) != self.head:
             self.stop()
             return False
-        # The head's value holds the epoch and the sequence number; the gate is gone after the seal.
+        # The head's value holds the epoch and the sequence number; the seal deletes the fence.
         expected = {
             format_head_key(head): content,
-            format_gate_key(head.job_id): encode_record(head.round_id),
+            format_shard_fence_key(head.job_id): encode_record(head.round_id),
         }
         # Repeating the same transaction until etcd answers resolves an unknown outcome.
         snapshot = await self._retry_operation(

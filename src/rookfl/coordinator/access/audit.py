@@ -5,7 +5,7 @@ command needs no code of its own to be audited. It must commit from the request'
 """
 
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from msgspec import structs
 
@@ -23,10 +23,10 @@ from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import audit
 from rookfl.storage.state.audit import HEAD_KEY, AuditHead
+from rookfl.storage.state.job_records import load_job, parse_job_id
 from rookfl.storage.state.records import (
     JOB_PREFIX,
     NODE_PREFIX,
-    decode_job,
     decode_record,
     encode_record,
 )
@@ -43,7 +43,6 @@ _GUARD_NAME = "regression guard"
 
 # By key prefix: the fields of a stored value that the log shows.
 _DECODERS: dict[str, Callable[[bytes], Fields]] = {
-    JOB_PREFIX: lambda value: get_audited_fields(decode_job(value)),
     NODE_PREFIX: lambda value: export_fields(decode_record(value, Node)),
     OPERATOR_PREFIX: lambda value: structs.asdict(decode_record(value, OperatorRecord).status),
     HEAD_KEY: lambda value: {"first_sequence": decode_record(value, AuditHead).first_sequence},
@@ -64,12 +63,12 @@ class AuditedRequest:
         snapshot, subject = self.view.snapshot, self._find_subject(writes)
         if subject is None:
             return await run(writes)
-        key = "".join(subject)
+        keys = snapshot.get_expected("".join(subject)).keys() & writes.expected
         for _ in range(_MAX_ATTEMPT_COUNT):
             previous_head = audit.get_head(snapshot)
             snapshot = await run(self._add_entry(writes, snapshot, *subject))
-            # An applied transaction changes `key`, which also makes a repetition fail.
-            has_changed = snapshot.values.get(key) != writes.expected[key]
+            # An applied transaction changes one of `keys`, which also makes a repetition fail.
+            has_changed = any(snapshot.values.get(key) != writes.expected[key] for key in keys)
             if has_changed or audit.get_head(snapshot) == previous_head:
                 break
         return snapshot
@@ -77,9 +76,9 @@ class AuditedRequest:
     def _find_subject(self, writes: Transaction) -> tuple[str, str] | None:
         """Return the prefix and the name of the audited record that `writes` changes."""
         subjects = [
-            (prefix, key.removeprefix(prefix))
+            (prefix, parse_job_id(key) if prefix == JOB_PREFIX else key.removeprefix(prefix))
             for key in (*writes.puts, *writes.delete_keys)
-            for prefix in _DECODERS
+            for prefix in (JOB_PREFIX, *_DECODERS)
             if key.startswith(prefix)
         ]
         return min(subjects, key=lambda subject: subject[1] != self.job_id, default=None)
@@ -95,8 +94,9 @@ class AuditedRequest:
         else:
             head = audit.get_head(snapshot)
             self._check_capacity(head)
-        values = writes.expected[prefix + name], writes.puts.get(prefix + name)
-        before, after = compute_difference(*(_DECODERS[prefix](v) if v else {} for v in values))
+        before, after = compute_difference(
+            *(_decode_subject(values, prefix, name) for values in (writes.expected, writes.puts))
+        )
         entry = AuditEntry(
             sequence=head.last_sequence + 1,
             unix_time=self.view.get_unix_time(),
@@ -123,6 +123,14 @@ class AuditedRequest:
                 f"the audit log has {head.size} bytes, and the limit is {limit}; "
                 "an administrator must run `rookfl audit archive`",
             )
+
+
+def _decode_subject(values: Mapping[str, bytes | None], prefix: str, name: str) -> Fields:
+    if not (value := values.get(prefix + name)):
+        return {}
+    if prefix == JOB_PREFIX:
+        return get_audited_fields(load_job(values, name))
+    return _DECODERS[prefix](value)
 
 
 def prepare_guard_entry(

@@ -19,6 +19,7 @@ from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import Archive
 from rookfl.storage.state import records
 from rookfl.storage.state.evaluations import format_evaluation_prefixes
+from rookfl.storage.state.job_records import list_job_keys
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import (
     Tombstone,
@@ -167,7 +168,7 @@ class RetentionCommands:
                     records.format_fleet_key(job_id),
                     *format_evaluation_prefixes(job_id),
                 ],
-                [job_key],
+                list_job_keys(job_id),
             )
         raise UnavailableError(f"job {job_id!r} changed during each attempt to delete it")
 

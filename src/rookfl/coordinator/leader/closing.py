@@ -91,8 +91,10 @@ class RoundCloser:
             now = self._view.clock.get_time()
             return transitions.advance_active_round(current, active, phase, now)
 
-        gate_keys = [records.format_gate_key(job_id)] if phase is Phase.SEALED else []
-        await self._writer.commit_change(snapshot, job_id, advance_round, delete_prefixes=gate_keys)
+        fence_keys = [records.format_shard_fence_key(job_id)] if phase is Phase.SEALED else []
+        await self._writer.commit_change(
+            snapshot, job_id, advance_round, delete_prefixes=fence_keys
+        )
 
     async def _reassign_shards(self, snapshot: Snapshot, job: Job, heads: list[ShardHead]) -> None:
         aggregators = snapshot.get_owner_candidates(job.job_id)

@@ -216,7 +216,7 @@ class RoundOpener:
             return start_round(current)[0] if is_unchanged else None
 
         puts = {
-            records.format_gate_key(job.job_id): round_.round_id,
+            records.format_shard_fence_key(job.job_id): round_.round_id,
             records.format_plan_key(job.job_id, round_.round_id): PlannedRound(
                 unstored_cohort, plan, device_classes, shard_indices, attempt_keys, holder_policy
             ),

@@ -24,6 +24,7 @@ from rookfl.node import peers
 from rookfl.storage.state import records
 from rookfl.storage.state.audit import HEAD_KEY
 from rookfl.storage.state.evaluations import format_evaluation_key, format_receipts_key
+from rookfl.storage.state.job_records import RoundRecord, is_round_change
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -48,14 +49,15 @@ class JobWriter:
         puts: Mapping[str, object] | None = None,
         expected: Mapping[str, bytes | None] | None = None,
     ) -> None:
-        """Write `job` if the leader and the job record are still those of `snapshot`.
+        """Write `job` if the leader and the compared records are still those of `snapshot`.
 
         A write that is known to fail is not sent: it would delay this job and every queued commit.
         """
-        compared = snapshot.get_job_fence(job.job_id)
+        compared, _ = _prepare_job_write(snapshot, job)
 
         def is_current() -> bool:
-            return self._view.snapshot.get_expected(*compared) == compared
+            values = self._view.snapshot.values
+            return all(values.get(key) == value for key, value in compared.items())
 
         if is_current():
             async with self._lock:
@@ -167,9 +169,10 @@ class JobWriter:
         )
         entry = prepare_guard_entry(snapshot, before, job, self._view.get_unix_time())
         audit_head = snapshot.get_expected(*entry.keys() & {HEAD_KEY})
+        compared, record = _prepare_job_write(snapshot, job)
         result = await self._view.commit(
-            {**snapshot.get_job_fence(job.job_id), **audit_head, **(expected or {})},
-            {job_key: job, **events, **entry, **(puts or {})},
+            {**compared, **audit_head, **(expected or {})},
+            {job_key: record, **events, **entry, **(puts or {})},
             [*records.list_obsolete_prefixes(before, job), *delete_prefixes],
         )
         if stored := result.jobs.get(job.job_id):
@@ -177,6 +180,17 @@ class JobWriter:
         self._task_group.create_task(
             call_aggregators(self._view, self._transport, peers.ReadState())
         )
+
+
+def _prepare_job_write(
+    snapshot: Snapshot, job: Job
+) -> tuple[dict[str, bytes | None], Job | RoundRecord]:
+    """Return the comparisons of a write of `job`, and the value to put."""
+    if not is_round_change(snapshot.values, snapshot.jobs[job.job_id], job):
+        return snapshot.get_job_fence(job.job_id), job
+    key = records.JOB_PREFIX + job.job_id
+    fence = snapshot.get_job_assignment(job.job_id).fence
+    return {**fence, key: snapshot.values[key]}, RoundRecord(job)
 
 
 def _log_transition(before: Job, after: Job) -> None:

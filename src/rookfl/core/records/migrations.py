@@ -5,7 +5,6 @@ rewritten, and `transitions.upgrade_job` converts a job.
 """
 
 from collections.abc import Callable, Iterator
-from typing import Any
 
 import msgspec
 from msgspec import Struct, structs
@@ -101,14 +100,10 @@ def import_record(fields: Fields, record_type: type[Record]) -> Record:
     return convert_fields(fields, record_type)
 
 
-def decode_stored_record(
-    decode: Callable[..., Any],
-    content: bytes,
-    record_type: type[Record],
-    get_added_fields: Callable[[Fields], Fields],
+def import_stored_record(
+    fields: Fields, record_type: type[Record], get_added_fields: Callable[[Fields], Fields]
 ) -> Record:
-    """Decode a manifest or a job record. `get_added_fields` returns what format 1 lacks."""
-    fields = decode(content, type=dict)
+    """Import a manifest or a job record. `get_added_fields` returns what format 1 lacks."""
     format_version = fields.get("format_version")
     if format_version not in range(1, FORMAT_VERSION + 1):
         raise ValueError(

@@ -10,8 +10,8 @@ import msgspec
 
 from rookfl.core.formats import MIN_LIVE_FORMAT_VERSION
 from rookfl.core.records.migrations import (
-    decode_stored_record,
     export_record,
+    import_stored_record,
 )
 from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.transitions import upgrade_job
@@ -31,6 +31,9 @@ HEARTBEAT_PREFIX = "state/heartbeats/"
 JOB_PREFIX = "state/jobs/"
 SHARD_PREFIX = "state/shards/"
 CHANGE_PREFIX = "changes/"
+
+# Marks a round record, which is incomplete without the job's other records.
+SPLIT_FIELD = "is_split"
 
 # Of the values that one transaction compares and writes. etcd accepts 1.5 MiB, keys included.
 MAX_TRANSACTION_SIZE = 1500 * 1024
@@ -73,14 +76,21 @@ def decode_record(content: bytes, record_type: type[Record]) -> Record:
 
 
 def decode_job(content: bytes) -> Job:
+    """`content` is a whole job, as in a backup. `job_records.load_job` reads one in etcd."""
+    return convert_job(decode_fields(content))
+
+
+def convert_job(fields: Fields) -> Job:
     """A job of the previous format keeps it, because nodes of that format may still need it."""
+    if SPLIT_FIELD in fields:
+        raise ValueError("expected a whole job, got a round record")
 
     def get_added_fields(fields: Fields) -> Fields:
         latest_version = fields["recent_versions"][-1]["version"]
         expired_count = latest_version - fields["config"]["verifiable_version_count"]
         return {"first_sum_version": max(0, expired_count)}
 
-    job = decode_stored_record(decode_fields, content, Job, get_added_fields)
+    job = import_stored_record(fields, Job, get_added_fields)
     return upgrade_job(job) if job.format_version < MIN_LIVE_FORMAT_VERSION else job
 
 
@@ -95,7 +105,7 @@ def list_obsolete_prefixes(before: Job, after: Job) -> list[str]:
     if before.active_round and not after.active_round:
         # This includes the plan of a round that `decode_job` has abandoned.
         plan_prefix = _format_plan_prefix(job_id)
-        prefixes += [format_gate_key(job_id), format_shard_prefix(job_id), plan_prefix]
+        prefixes += [format_shard_fence_key(job_id), format_shard_prefix(job_id), plan_prefix]
     return prefixes
 
 
@@ -111,7 +121,7 @@ def format_head_key(head: ShardHead) -> str:
     return format_shard_key(head.job_id, head.index)
 
 
-def format_gate_key(job_id: str) -> str:
+def format_shard_fence_key(job_id: str) -> str:
     """This key holds the active round's ID until the seal. Every shard commit compares it."""
     return f"gates/{job_id}/"
 

@@ -17,6 +17,7 @@ from rookfl.storage.etcd.transactions import (
     get_prefix_end,
 )
 from rookfl.storage.state import records
+from rookfl.storage.state.job_records import list_job_keys
 from rookfl.storage.state.records import CHANGE_PREFIX, HEARTBEAT_PREFIX, JOB_PREFIX, STATE_PREFIX
 from rookfl.storage.state.snapshot import Snapshot
 
@@ -29,9 +30,9 @@ _TRUNCATION_KEY = CHANGE_PREFIX + "truncated"
 
 _LONG_LIVED_PREFIXES = JOB_PREFIX, records.NODE_PREFIX, records.LEADER_KEY
 
-# The log is emptied at this size. An active job has two entries, which each round overwrites.
+# The log is emptied at this size. An active job has four entries, which each round overwrites.
 _MIN_LOG_CAPACITY = 48
-_LOG_CAPACITY_PER_ACTIVE_JOB = 4
+_LOG_CAPACITY_PER_ACTIVE_JOB = 6
 _MIN_TRANSACTIONS_PER_SCAN = 40
 
 # By key. None is a deletion.
@@ -65,8 +66,9 @@ class StateReplica:
                 return _omit_unchanged(self._apply_log(reply), snapshot.values)
             writes = Transaction(())
         # A record that one member's disk has damaged is intact on another, at the same revision.
-        for key in self._revisions.keys() & {JOB_PREFIX + id_ for id_ in snapshot.unreadable_jobs}:
-            self._revisions[key] = 0
+        for job_id in snapshot.unreadable_jobs:
+            for key in self._revisions.keys() & list_job_keys(job_id):
+                self._revisions[key] = 0
         changes = await self._scan_state(writes)
         # This finds a record that was edited by hand, at a constant cost per transaction.
         self._transactions_until_scan = max(_MIN_TRANSACTIONS_PER_SCAN, len(self._revisions))

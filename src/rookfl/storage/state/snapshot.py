@@ -19,7 +19,7 @@ from rookfl.core.rounds.blocking import format_reason
 from rookfl.core.rounds.jobs import Job, ShardHead, sum_progress
 from rookfl.core.rounds.nodes import Heartbeat, Leader, Node
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
-from rookfl.storage.state import records
+from rookfl.storage.state import job_records, records
 
 Record = TypeVar("Record")
 
@@ -270,7 +270,12 @@ class Snapshot:
         return sources if relay == aggregator else [relay, *sources]
 
     def get_expected(self, *keys: str) -> dict[str, bytes | None]:
-        return {key: self.values.get(key) for key in keys}
+        """The key of a job stands for all of its records."""
+        expanded = list(keys)
+        for key in keys:
+            if key.startswith(records.JOB_PREFIX):
+                expanded += job_records.list_job_keys(job_records.parse_job_id(key))
+        return {key: self.values.get(key) for key in expanded}
 
 
 def update_snapshot(previous: Snapshot, changes: Mapping[str, bytes | None]) -> Snapshot:
@@ -285,15 +290,18 @@ def update_snapshot(previous: Snapshot, changes: Mapping[str, bytes | None]) -> 
 
     values = _merge_changes(previous.values, changes)
     job_prefixes = records.JOB_PREFIX, records.SHARD_PREFIX
-    job_ids = sorted({key.split("/")[2] for key in changes if key.startswith(job_prefixes)})
+    job_ids = sorted(
+        {job_records.parse_job_id(key) for key in changes if key.startswith(job_prefixes)}
+    )
     jobs: dict[str, Job | None] = dict.fromkeys(job_ids)
     heads: dict[str, list[ShardHead] | None] = dict.fromkeys(job_ids)
     errors: dict[str, str | None] = dict.fromkeys(job_ids)
     for job_id in job_ids:
-        if (key := records.JOB_PREFIX + job_id) in values:
+        keys = job_records.list_job_keys(job_id)
+        if keys[0] in values:
             try:
-                job = None if key in changes else previous.jobs.get(job_id)
-                job = job or _decode_record(values[key], Job)
+                job = previous.jobs.get(job_id) if changes.keys().isdisjoint(keys) else None
+                job = job or _load_cached_job(job_id, *map(values.get, keys))
                 jobs[job_id], heads[job_id] = job, _decode_heads(values, job_id, job) or None
             except Exception as error:
                 errors[job_id] = format_reason(f"its records cannot be decoded: {error!r}")
@@ -312,9 +320,6 @@ def update_snapshot(previous: Snapshot, changes: Mapping[str, bytes | None]) -> 
 
 
 def _decode_heads(values: Mapping[str, bytes], job_id: str, job: Job) -> list[ShardHead]:
-    """Also check the invariants on which every reader of a job relies."""
-    if job.job_id != job_id or not job.recent_versions:
-        raise ValueError("job_id differs from the key, or recent_versions is empty")
     indices = range(job.active_round.shard_count if job.active_round else 0)
     keys = (records.format_shard_key(job_id, index) for index in indices)
     return [_decode_record(values[key], ShardHead) for key in keys]
@@ -342,6 +347,12 @@ def _merge_changes(
 
 def _decode_record(content: bytes, record_type: type[Record]) -> Record:
     return cast(Record, _decode_cached_record(content, cast(type, record_type)))
+
+
+@lru_cache(maxsize=64)
+def _load_cached_job(job_id: str, *contents: bytes | None) -> Job:
+    values = dict(zip(job_records.list_job_keys(job_id), contents, strict=True))
+    return job_records.load_job(values, job_id)
 
 
 _decode_cached_record = lru_cache(maxsize=256)(records.decode_record)

@@ -19,7 +19,7 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.etcd.transactions import MetadataStore, Transaction
-from rookfl.storage.state import checksums, records
+from rookfl.storage.state import checksums, job_records, records
 from rookfl.storage.state.events import SnapshotEvents
 from rookfl.storage.state.liveness import ClusterClock, FailureDetector
 from rookfl.storage.state.local_status import LocalStatus
@@ -191,8 +191,7 @@ class ClusterView:
         delete_keys: Sequence[str] = (),
     ) -> Snapshot:
         """Run a `Transaction`, and return the snapshot that shows its outcome."""
-        encoded = {key: _encode_value(record) for key, record in puts.items()}
-        writes = Transaction((), expected, encoded, delete_prefixes, delete_keys)
+        writes = Transaction((), expected, _encode_puts(puts), delete_prefixes, delete_keys)
         async with self.lock_commits():
             if intercept_commit := self.commit_interceptors.get(asyncio.current_task()):
                 return await intercept_commit(writes, self._run_transaction)
@@ -273,6 +272,16 @@ class ClusterView:
         self.events.publish_snapshot(previous, self.snapshot)
 
 
-def _encode_value(record: object) -> bytes:
-    content = encode_record(record)
-    return checksums.add_checksum(content) if isinstance(record, Job | VersionRecord) else content
+def _encode_puts(puts: Mapping[str, object]) -> dict[str, bytes]:
+    values: dict[str, bytes] = {}
+    for key, record in puts.items():
+        match record:
+            case Job():
+                values |= job_records.encode_job(record)
+            case job_records.RoundRecord(job):
+                values[key] = job_records.encode_job(job)[key]
+            case VersionRecord():
+                values[key] = checksums.add_checksum(encode_record(record))
+            case _:
+                values[key] = encode_record(record)
+    return values

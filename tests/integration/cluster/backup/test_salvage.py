@@ -241,3 +241,23 @@ async def test_record_of_a_deleted_job_does_not_replace_a_lost_one(job, tmp_path
     [saved], _ = await salvage_jobs(read_coordinator_config(job), tmp_path)
     assert [item.digests for item in saved.backup.versions] == [item.digests for item in records]
     assert saved.missing_blobs == []
+
+
+async def test_job_is_saved_without_a_release_record_that_has_no_intact_copy(job, tmp_path):
+    records = await publish_versions(job, 1)
+    await stop_and_damage_etcd(job, "member/snap/db", "webhook_event_count")
+
+    output = await run_incomplete_salvage(job, tmp_path)
+    assert f"without its damaged {JOB_PREFIX}{job.job_id}/release" in output
+    assert read_backup(tmp_path, job.job_id).backup.versions == records
+
+
+async def test_later_write_of_a_job_with_a_similar_id_is_no_damage(job, transport, tmp_path):
+    first, second = (Job(job.cluster, transport, job_id) for job_id in ("job-0", "job-1"))
+    for other in (first, second):
+        await other.create(create_config(1, 1))
+    await job.operator.pin_version(first.job_id, 0)
+    await asyncio.to_thread(job.cluster.stop)
+
+    assert (await salvage_jobs(read_coordinator_config(job), tmp_path))[1] == []
+    assert read_backup(tmp_path, first.job_id).job.pinned_versions == (0,)
