@@ -26,7 +26,7 @@ from rookfl.client.http.transport import HttpTransport
 from rookfl.cluster.local import LOG_FILE, LocalCluster
 from rookfl.core.config import JobConfig
 from rookfl.http_server.scheduler import Scheduler
-from rookfl.node import peers
+from rookfl.node.peers import transport
 from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.model import create_model
 from rookfl.simulator.scenario import Scenario
@@ -65,7 +65,7 @@ def install_load(socket_count):
 
 def install_delays(name, round_trip_seconds, names_by_url, busy_socket_count):
     install_load(busy_socket_count)
-    send_request, post_request = peers.send_peer_request, EtcdStore._post_request
+    send_request, post_request = transport.send_peer_request, EtcdStore._post_request
     link_free_at = defaultdict(float)
 
     async def transfer_bytes(size, delay_seconds, direction):
@@ -93,7 +93,10 @@ def install_delays(name, round_trip_seconds, names_by_url, busy_socket_count):
         await asyncio.sleep(hop_count * round_trip_seconds / 2)
         return reply
 
-    peers.send_peer_request, EtcdStore._post_request = send_delayed_request, post_delayed_request
+    transport.send_peer_request, EtcdStore._post_request = (
+        send_delayed_request,
+        post_delayed_request,
+    )
 
 
 async def run_job(cluster, cohort_size, version_count):

@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.node.peers import AwaitCatchUp
+from rookfl.node.peers.lifecycle import AwaitCatchUp
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
 from tests.state_machine.concurrent_jobs import run_jobs, wait_for_versions

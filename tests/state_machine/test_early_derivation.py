@@ -12,7 +12,8 @@ from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.records.rounds import Phase
-from rookfl.node import peers
+from rookfl.node.peers.downloads import StageVersion
+from rookfl.node.peers.tasks import CloseShard, StoredVersion, StoreVersion
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from tests.state_machine.budgeted_fleet import kill_leader
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
@@ -53,19 +54,19 @@ def record_stored_versions(monkeypatch):
 
 def test_leader_sends_no_blob_without_a_fault(monkeypatch):
     versions = record_stored_versions(monkeypatch)
-    assert {peers.CloseShard, peers.StoreVersion} <= publish_versions(monkeypatch, keep_reply)
+    assert {CloseShard, StoreVersion} <= publish_versions(monkeypatch, keep_reply)
     assert versions == []
 
 
 async def report_other_digest(request, reply):
-    stored = msgspec.msgpack.decode(reply, type=peers.StoredVersion)
+    stored = msgspec.msgpack.decode(reply, type=StoredVersion)
     return msgspec.msgpack.encode(msgspec.structs.replace(stored, manifest_digest="0" * 64))
 
 
 @pytest.mark.parametrize("fault", [refuse_request, withhold_reply, report_other_digest])
 def test_leader_sends_the_blobs_unless_a_follower_confirms_equal_ones(monkeypatch, fault):
     async def change_reply(request, reply):
-        return await fault(request, reply) if isinstance(request, peers.StoreVersion) else reply
+        return await fault(request, reply) if isinstance(request, StoreVersion) else reply
 
     versions = record_stored_versions(monkeypatch)
     publish_versions(monkeypatch, change_reply)
@@ -75,9 +76,9 @@ def test_leader_sends_the_blobs_unless_a_follower_confirms_equal_ones(monkeypatc
 @pytest.mark.parametrize("fault", [refuse_request, withhold_reply])
 def test_round_publishes_if_no_owner_describes_its_last_checkpoint(monkeypatch, fault):
     async def change_reply(request, reply):
-        return await fault(request, reply) if isinstance(request, peers.CloseShard) else reply
+        return await fault(request, reply) if isinstance(request, CloseShard) else reply
 
-    assert peers.CloseShard in publish_versions(monkeypatch, change_reply)
+    assert CloseShard in publish_versions(monkeypatch, change_reply)
 
 
 @pytest.mark.parametrize("is_large", [False, True])
@@ -140,7 +141,7 @@ def test_shard_that_restarts_after_its_close_accepts_no_update():
         await host.view.read()
         manager = host.service.shards
         key = next(iter(manager._shards))
-        manager.close_shard(peers.CloseShard(*key))
+        manager.close_shard(CloseShard(*key))
         manager._shards.pop(key)[1].cancel()
         snapshot = await host.view.read()
 
@@ -172,7 +173,7 @@ def test_staged_model_is_not_served_until_it_is_published(monkeypatch):
     call, records = Connection.call, []
 
     async def record_call(connection, peer_url, request):
-        if isinstance(request, peers.StageVersion):
+        if isinstance(request, StageVersion):
             records.append(request.record)
         return await call(connection, peer_url, request)
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from rookfl.node.peers import GetCheckpoint, PutCheckpoint
+from rookfl.node.peers.tasks import GetCheckpoint, PutCheckpoint
 from tests.state_machine.deletion_steps import run_command, run_device
 from tests.state_machine.dependent_jobs import create_job, delete_job, read_jobs, stop_job
 from tests.state_machine.devices import JOB_ID, History

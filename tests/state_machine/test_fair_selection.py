@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from rookfl.core.devices import selection
-from rookfl.node import peers
+from rookfl.node.peers.control import ReadState
 from rookfl.protocol.device import Assignment, CheckIn, Rejection
 from tests.state_machine.environment import Connection
 from tests.state_machine.scenarios import run_scenario
@@ -87,7 +87,7 @@ def test_slot_before_the_aggregator_knows_the_selection_counts_for_no_device(mon
     call = Connection.call
 
     async def drop_notification(connection, peer_url, request):
-        if isinstance(request, peers.ReadState):
+        if isinstance(request, ReadState):
             return b""
         return await call(connection, peer_url, request)
 

@@ -6,7 +6,7 @@ import pytest
 
 from rookfl.aggregator import model_parts
 from rookfl.core.records.identifiers import BlobId
-from rookfl.node import peers
+from rookfl.node.peers.downloads import GetBlob, GetModelPart
 from rookfl.tensors import compute_digest
 from tests.state_machine import environment as environment_module
 from tests.state_machine.devices import JOB_ID
@@ -49,7 +49,7 @@ def test_staged_model_is_fetched_whole_only_if_a_part_fails(monkeypatch, fault):
         if connection._name == "aggregator-1":
             requests.append(request)
         reply = await call(connection, peer_url, request)
-        is_faulty = fault and reply and isinstance(request, peers.GetModelPart)
+        is_faulty = fault and reply and isinstance(request, GetModelPart)
         return await fault(request, reply) if is_faulty else reply
 
     async def check_fleet(fleet):
@@ -60,8 +60,8 @@ def test_staged_model_is_fetched_whole_only_if_a_part_fails(monkeypatch, fault):
             content = await host.service.models.load_published_model(job.job_id, digest)
             assert compute_digest(content) == digest
         blob_id = BlobId(job.job_id, 3, digest)
-        assert peers.GetModelPart(blob_id, 0, 2) in requests
-        assert (peers.GetBlob(blob_id) in requests) == bool(fault)
+        assert GetModelPart(blob_id, 0, 2) in requests
+        assert (GetBlob(blob_id) in requests) == bool(fault)
 
     monkeypatch.setattr(Connection, "call", change_reply)
     run_fleet(check_fleet)
@@ -72,7 +72,7 @@ def test_relay_serves_only_published_models():
         relay = environment.hosts["aggregator-0"]
         record = relay.view.snapshot.jobs[JOB_ID].latest
         for version, digest in (0, record.manifest_digest), (1, record.model_digest):
-            request = peers.GetBlob(BlobId(JOB_ID, version, digest))
+            request = GetBlob(BlobId(JOB_ID, version, digest))
             assert await relay.service.handle_peer_request(request) == b""
 
     run_scenario(check_cluster)

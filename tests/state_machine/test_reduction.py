@@ -3,7 +3,7 @@
 import pytest
 
 from rookfl.coordinator.leader import reduction
-from rookfl.node import peers
+from rookfl.node.peers.tasks import GetCheckpoint, GetReports, GetSlice, PutCheckpoint, SumSlices
 from rookfl.protocol.errors import UnavailableError
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.reduction_faults import (
@@ -31,24 +31,24 @@ async def truncate_reply(request, reply):
 
 def test_leader_fetches_no_checkpoint_without_a_fault(monkeypatch):
     request_types = publish_versions(monkeypatch, keep_reply)
-    assert peers.GetSlice in request_types
-    assert peers.GetCheckpoint not in request_types
+    assert GetSlice in request_types
+    assert GetCheckpoint not in request_types
 
 
 @pytest.mark.parametrize("fault", [flip_bit, truncate_reply, refuse_request, withhold_reply])
-@pytest.mark.parametrize("request_type", [peers.GetSlice, peers.SumSlices, peers.GetReports])
+@pytest.mark.parametrize("request_type", [GetSlice, SumSlices, GetReports])
 def test_leader_fetches_the_checkpoints_after_a_fault(monkeypatch, request_type, fault):
     async def change_reply(request, reply):
         return await fault(request, reply) if isinstance(request, request_type) else reply
 
-    assert {request_type, peers.GetCheckpoint} <= publish_versions(monkeypatch, change_reply)
+    assert {request_type, GetCheckpoint} <= publish_versions(monkeypatch, change_reply)
 
 
 def test_holder_refuses_the_reports_of_a_corrupt_checkpoint():
     async def check_cluster(environment):
         service = environment.get_hosts("aggregator")[0].service
-        await service.handle_peer_request(peers.PutCheckpoint(JOB_ID, 1, 0, 0, 1, "digest", b"x"))
-        for request in (peers.GetReports("digest"), peers.GetSlice("unknown", 0, 1)):
+        await service.handle_peer_request(PutCheckpoint(JOB_ID, 1, 0, 0, 1, "digest", b"x"))
+        for request in (GetReports("digest"), GetSlice("unknown", 0, 1)):
             with pytest.raises(UnavailableError, match="copy"):
                 await service.handle_peer_request(request)
 

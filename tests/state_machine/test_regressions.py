@@ -11,8 +11,8 @@ from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import reduction
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import get_node_name
-from rookfl.node import peers
-from rookfl.node.peers import PutCheckpoint
+from rookfl.node.peers.fetching import fetch_content
+from rookfl.node.peers.tasks import GetCheckpoint, PutCheckpoint
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
@@ -229,10 +229,10 @@ def test_sealed_round_with_unreachable_live_holders_is_abandoned():
 
 def test_leader_limits_the_checkpoint_bytes_that_it_fetches_at_once(monkeypatch):
     monkeypatch.setattr(reduction, "_MAX_CONCURRENT_FETCH_BYTES", 8 * PARAMETER_COUNT)
-    fetch_content, active, concurrent_counts = peers.fetch_content, [], []
+    active, concurrent_counts = [], []
 
     async def record_fetch(transport, nodes, request, *arguments):
-        if isinstance(request, peers.GetCheckpoint):
+        if isinstance(request, GetCheckpoint):
             active.append(request)
             concurrent_counts.append(len(active))
             await asyncio.sleep(0.1)
@@ -248,7 +248,7 @@ def test_leader_limits_the_checkpoint_bytes_that_it_fetches_at_once(monkeypatch)
         for task in tasks:
             task.cancel()
 
-    monkeypatch.setattr(peers, "fetch_content", record_fetch)
+    monkeypatch.setattr(reduction, "fetch_content", record_fetch)
     run_scenario(check_cluster)
     assert len(concurrent_counts) > 3
     assert set(concurrent_counts) == {1}

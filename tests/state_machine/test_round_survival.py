@@ -8,7 +8,7 @@ from rookfl.aggregator.service import Aggregator
 from rookfl.coordinator.leader.preparation import VersionPreparer
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import get_node_name
-from rookfl.node.peers import PutCheckpoint
+from rookfl.node.peers.tasks import PutCheckpoint
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
 from tests.state_machine.round_steps import (
     JOB_ID,

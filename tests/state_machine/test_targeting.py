@@ -8,7 +8,7 @@ import pytest
 
 from rookfl.core.config import JobConfig, TargetingConfig
 from rookfl.core.rounds.pipeline import SelectionPurpose
-from rookfl.node.peers import GetCandidates
+from rookfl.node.peers.selection import GetCandidates
 from rookfl.protocol.device import Assignment, CheckIn, Pending, Rejection
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import JOB_PREFIX

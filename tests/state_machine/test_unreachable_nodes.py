@@ -11,7 +11,7 @@ from rookfl.aggregator.uploads.handler import Upload
 from rookfl.coordinator.leadership import LeadershipBalancer
 from rookfl.core.records.health import NodeHealth
 from rookfl.node.key_holders.isolation import report_isolation
-from rookfl.node.peers import RelayCheckpoint
+from rookfl.node.peers.tasks import RelayCheckpoint
 from rookfl.protocol.errors import RetryableError
 from tests.state_machine.devices import Device, History, SlowBody
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS

@@ -4,7 +4,9 @@ from functools import partial
 
 from rookfl.aggregator.model_parts import ModelParts
 from rookfl.core.records.identifiers import BlobId
-from rookfl.node.peers import GetBlob, PeerTransport, fetch_content, get_hedge_seconds
+from rookfl.node.peers.downloads import GetBlob
+from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.device import DERIVED_FILE_PATH, MODEL_PATH
 from rookfl.storage.hedging import call_hedged
 from rookfl.storage.state.view import ClusterView

@@ -10,7 +10,9 @@ from async_lru import alru_cache
 
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.nodes import Node
-from rookfl.node.peers import HEDGE_SECONDS, GetModelPart, PeerTransport
+from rookfl.node.peers.downloads import GetModelPart
+from rookfl.node.peers.fetching import HEDGE_SECONDS
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.view import ClusterView

@@ -20,8 +20,31 @@ from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.aggregator.uploads.handler import UpdateService
 from rookfl.auth.key_rings import KeyRing
-from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
+from rookfl.node.peers import PeerRequest
+from rookfl.node.peers.control import GetActivity, ReadState
+from rookfl.node.peers.downloads import GetBlob, GetModelPart, StageVersion
+from rookfl.node.peers.learning import GetArrivals
+from rookfl.node.peers.lifecycle import GetScores
+from rookfl.node.peers.selection import (
+    GetCandidates,
+    GetDeferredDevices,
+    GetFleetRanks,
+    GetFleetSample,
+    GetReadiness,
+    ListSampledJobs,
+    TakeSlots,
+)
+from rookfl.node.peers.tasks import (
+    CloseShard,
+    GetCheckpoint,
+    GetReports,
+    GetSlice,
+    PutCheckpoint,
+    RelayCheckpoint,
+    SumSlices,
+)
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import Buffer
@@ -33,7 +56,7 @@ class Aggregator:
     def __init__(
         self,
         view: ClusterView,
-        transport: peers.PeerTransport,
+        transport: PeerTransport,
         key_holders: KeyHolderClient,
         cluster_key: bytes,
         ticket_keys: KeyRing,
@@ -61,61 +84,61 @@ class Aggregator:
             view, caches, self.shards, buffers, self._arrivals, key_holders
         )
 
-    async def handle_peer_request(self, request: peers.PeerRequest) -> Buffer:
+    async def handle_peer_request(self, request: PeerRequest) -> Buffer:
         match request:
-            case peers.PutCheckpoint():
+            case PutCheckpoint():
                 self._checkpoints.put_checkpoint(request)
                 return self.view.node.instance.encode()
-            case peers.RelayCheckpoint():
+            case RelayCheckpoint():
                 checkpoint = await asyncio.to_thread(self._relay.decrypt_checkpoint, request)
                 return await self.handle_peer_request(checkpoint)
-            case peers.CloseShard():
+            case CloseShard():
                 shard = self.shards.close_shard(request)
                 self._arrivals.record_close(request.job_id, request.round_id)
                 self.updates.close_late_transfers()
                 return msgspec.msgpack.encode(await shard.describe_last_checkpoint())
-            case peers.StageVersion():
+            case StageVersion():
                 self._prefetcher.stage_version(request.job_id, request.record)
                 return b""
-            case peers.GetCheckpoint():
+            case GetCheckpoint():
                 return self._checkpoints.get_checkpoint(request.digest)
-            case peers.GetReports():
+            case GetReports():
                 return await self._reducer.encode_reports(request.digest)
-            case peers.GetSlice():
+            case GetSlice():
                 return self._reducer.get_slice(request)
-            case peers.SumSlices():
+            case SumSlices():
                 return await self._reducer.sum_slices(request)
-            case peers.GetModelPart():
+            case GetModelPart():
                 return await self._model_parts.load_part(request)
-            case peers.GetBlob():
+            case GetBlob():
                 return await self.models.relay_model(request.blob_id)
-            case peers.GetCandidates():
+            case GetCandidates():
                 return msgspec.msgpack.encode(self.check_ins.candidates.report_candidates(request))
-            case peers.GetAbsences():
+            case GetDeferredDevices():
                 return msgspec.msgpack.encode(
                     self.check_ins.deferred_devices.report_deferred_devices(request.job_id)
                 )
-            case peers.ListSampledJobs():
+            case ListSampledJobs():
                 return msgspec.msgpack.encode(self.check_ins.fleet_sampler.list_job_ids())
-            case peers.GetFleetSample(job_id, salt_digest, names):
+            case GetFleetSample(job_id, salt_digest, names):
                 sample = self.check_ins.fleet_sampler.report_check_ins(job_id, salt_digest, names)
                 return msgspec.msgpack.encode(sample)
-            case peers.GetFleetRanks():
+            case GetFleetRanks():
                 ranks = self.check_ins.fleet_sampler.list_scaled_ranks(request.job_id)
                 return msgspec.msgpack.encode(ranks)
-            case peers.TakeSlots():
+            case TakeSlots():
                 return msgspec.msgpack.encode(self.check_ins.candidates.take_slots())
-            case peers.GetReadiness():
+            case GetReadiness():
                 return msgspec.msgpack.encode(self.check_ins.invitees.report_readiness(request))
-            case peers.GetArrivals():
+            case GetArrivals():
                 changes = self._arrivals.get_changes(request.job_id, request.sequence)
                 return msgspec.msgpack.encode(changes)
-            case peers.GetScores():
+            case GetScores():
                 reports = self.check_ins.scoring.list_reports(request.job_id, request.check_id)
                 return msgspec.msgpack.encode(reports)
-            case peers.GetActivity():
+            case GetActivity():
                 return msgspec.msgpack.encode(self.counters.get_activity(request.sequence))
-            case peers.ReadState():
+            case ReadState():
                 self.view.request_read()
                 return b""
         message = f"an aggregator does not serve {type(request).__name__}"

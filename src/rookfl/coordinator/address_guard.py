@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 
 from rookfl.auth.key_rings import KeyRing
-from rookfl.node.peers import send_peer_request
+from rookfl.node.peers.transport import send_peer_request
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.view import ClusterView
 

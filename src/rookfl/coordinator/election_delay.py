@@ -5,7 +5,7 @@ import math
 from collections import deque
 
 from rookfl.core.rounds.nodes import Heartbeat, get_node_name
-from rookfl.node.peers import PeerTransport
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.node.reachability import send_probe
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView

@@ -34,7 +34,8 @@ from rookfl.node.config import CoordinatorConfig
 from rookfl.node.http import create_json_response, serve_routes
 from rookfl.node.http_protocol import HalfCloseHandler
 from rookfl.node.listener import READY_PATH
-from rookfl.node.peers import GetActivity, GetAttempts, PeerRequest
+from rookfl.node.peers import PeerRequest
+from rookfl.node.peers.control import GetActivity, GetAttempts
 from rookfl.node.runtime import create_runtime
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.blobs import BlobStore

@@ -22,9 +22,13 @@ from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.rolling_upgrade import find_unupgraded_coordinator, yield_leadership
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.nodes import Leader
-from rookfl.node import peers
 from rookfl.node.config import PLUGIN_TIMEOUT_SECONDS
 from rookfl.node.key_holders.client import KeyHolderClient
+from rookfl.node.peers import PeerRequest
+from rookfl.node.peers.downloads import GetBlob, GetModelPart
+from rookfl.node.peers.lifecycle import AwaitCatchUp, PutBlob
+from rookfl.node.peers.tasks import RelayCheckpoint, StoreVersion
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.node.reachability import monitor_resignation
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
@@ -42,7 +46,7 @@ class Coordinator:
     def __init__(
         self,
         view: ClusterView,
-        transport: peers.PeerTransport,
+        transport: PeerTransport,
         key_holders: KeyHolderClient,
         store: BlobStore,
         coordinator_urls: Mapping[str, str],
@@ -80,26 +84,26 @@ class Coordinator:
             )
             await self.view.run()
 
-    async def handle_peer_request(self, request: peers.PeerRequest) -> bytes:
-        is_write = isinstance(request, peers.StoreVersion | peers.PutBlob)
+    async def handle_peer_request(self, request: PeerRequest) -> bytes:
+        is_write = isinstance(request, StoreVersion | PutBlob)
         if is_write and (reason := self.view.status.find_exclusion()):
             raise UnavailableError(reason)
         match request:
-            case peers.GetBlob():
+            case GetBlob():
                 return await self._read_blob(request.blob_id)
-            case peers.GetModelPart():
+            case GetModelPart():
                 return request.select_part(await self._read_blob(request.blob_id))
-            case peers.StoreVersion():
+            case StoreVersion():
                 return await self._deriver.store_version(request)
-            case peers.PutBlob():
+            case PutBlob():
                 await self.replicator.write_local_blob(request.blob_id, request.content)
                 return self.view.node.instance.encode()
-            case peers.RelayCheckpoint():
+            case RelayCheckpoint():
                 node = self.view.snapshot.live_nodes.get(request.instance)
                 if node is None or node.role != "aggregator":
                     raise UnavailableError(f"{request.instance} is not a live aggregator")
                 return await self._transport.call(node.peer_url, request)
-            case peers.AwaitCatchUp():
+            case AwaitCatchUp():
                 return (await self._recovery.find_lagging_job() or "").encode()
         message = f"a coordinator does not serve {type(request).__name__}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message)

@@ -21,7 +21,7 @@ from rookfl.auth.key_rings import KeyRing
 from rookfl.etcd_supervisor.log_checkpoint import LostLogError, advance_checkpoint, is_log_intact
 from rookfl.etcd_supervisor.member_state import MemberDirectory
 from rookfl.node.config import CoordinatorConfig
-from rookfl.node.peers import send_peer_request
+from rookfl.node.peers.transport import send_peer_request
 from rookfl.protocol.errors import UnavailableError
 
 T = TypeVar("T")

@@ -23,7 +23,7 @@ from rookfl.node.listener import (
     open_listener,
     parse_bearer_token,
 )
-from rookfl.node.peers import BUFFER_SIZE
+from rookfl.node.peers.transport import BUFFER_SIZE
 from rookfl.protocol.errors import (
     ErrorCode,
     ProtocolError,

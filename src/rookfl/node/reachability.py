@@ -7,24 +7,27 @@ from collections.abc import Callable
 
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.nodes import Node
-from rookfl.node import peers
+from rookfl.node.peers import PeerRequest
+from rookfl.node.peers.downloads import GetBlob
+from rookfl.node.peers.selection import GetCandidates
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
 # No job has this ID, and every release answers these requests without an error.
-_PROBES: dict[str, peers.PeerRequest] = {
-    "coordinator": peers.GetBlob(BlobId("_probe", 0, "0")),
-    "aggregator": peers.GetCandidates("_probe", 0),
+_PROBES: dict[str, PeerRequest] = {
+    "coordinator": GetBlob(BlobId("_probe", 0, "0")),
+    "aggregator": GetCandidates("_probe", 0),
 }
 
 
-async def send_probe(transport: peers.PeerTransport, node: Node) -> None:
+async def send_probe(transport: PeerTransport, node: Node) -> None:
     """Raise `UnavailableError` unless `node` answers."""
     await transport.call(node.peer_url, _PROBES[node.role])
 
 
-async def find_unreachable_peers(view: ClusterView, transport: peers.PeerTransport) -> set[str]:
+async def find_unreachable_peers(view: ClusterView, transport: PeerTransport) -> set[str]:
     """Return the instances that send heartbeats, but do not answer this node in time."""
     nodes = [node for node in view.snapshot.live_nodes.values() if node != view.node]
     unreachable = {node.instance for node in nodes}
@@ -40,7 +43,7 @@ async def find_unreachable_peers(view: ClusterView, transport: peers.PeerTranspo
 
 
 async def monitor_resignation(
-    view: ClusterView, transport: peers.PeerTransport, count_coordinators: Callable[[], int]
+    view: ClusterView, transport: PeerTransport, count_coordinators: Callable[[], int]
 ) -> None:
     """Renew `resigned_at` while this coordinator's partition lasts, and clear it afterward."""
     while True:

@@ -29,13 +29,9 @@ from rookfl.node.http import (
 from rookfl.node.key_holders.client import KeyHolderClient, open_key_holder_client
 from rookfl.node.key_holders.isolation import report_isolation
 from rookfl.node.key_holders.monitor import KeyHolderMonitor
-from rookfl.node.peers import (
-    PEER_PATH,
-    HttpPeerTransport,
-    PeerRequest,
-    receive_request,
-    send_peer_request,
-)
+from rookfl.node.peers import PeerRequest
+from rookfl.node.peers.decoding import receive_request
+from rookfl.node.peers.transport import PEER_PATH, HttpPeerTransport, send_peer_request
 from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import NodeCredentials
 from rookfl.protocol.errors import UnavailableError

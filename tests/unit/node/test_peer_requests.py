@@ -11,19 +11,25 @@ from hypothesis import strategies as st
 
 from rookfl.auth.key_rings import KeyRing
 from rookfl.core.records.identifiers import BlobId
-from rookfl.node import peers, send_progress
+from rookfl.node import send_progress
+from rookfl.node.peers.control import ReadState
+from rookfl.node.peers.decoding import decode_request, receive_request
+from rookfl.node.peers.lifecycle import PutBlob
+from rookfl.node.peers.selection import GetCandidates
+from rookfl.node.peers.tasks import PutCheckpoint
+from rookfl.node.peers.transport import PEER_PATH, HttpPeerTransport, _encode_request
 from rookfl.protocol.errors import RefusalError, UnavailableError
 
 
 @given(st.binary(max_size=300), st.integers(0, 2**40))
 def test_request_sent_in_parts_is_ordinary_messagepack(content, number):
     for request in (
-        peers.PutBlob(BlobId("job", number, "digest"), content),
-        peers.PutCheckpoint("job", number, 1, 2, 3, "digest", memoryview(content)),
-        peers.GetCandidates("job", number),
+        PutBlob(BlobId("job", number, "digest"), content),
+        PutCheckpoint("job", number, 1, 2, 3, "digest", memoryview(content)),
+        GetCandidates("job", number),
     ):
-        body = b"".join(peers._encode_request(request))
-        assert msgspec.msgpack.decode(body, type=peers.PeerRequest) == request
+        body = b"".join(_encode_request(request))
+        assert decode_request(body) == request
 
 
 async def call_peer(request, delay_seconds, timeout_seconds):
@@ -33,19 +39,19 @@ async def call_peer(request, delay_seconds, timeout_seconds):
         return web.Response(body=b"stored")
 
     application = web.Application(client_max_size=2**30)
-    application.router.add_post(peers.PEER_PATH, reply_after_delay)
+    application.router.add_post(PEER_PATH, reply_after_delay)
     async with test_utils.TestServer(application) as server, aiohttp.ClientSession() as session:
-        transport = peers.HttpPeerTransport(session, KeyRing("token"), timeout_seconds)
+        transport = HttpPeerTransport(session, KeyRing("token"), timeout_seconds)
         return await transport.call(str(server.make_url("")), request)
 
 
 async def test_fsync_of_a_large_blob_may_outlast_the_timeout():
-    request = peers.PutBlob(BlobId("job", 1, "digest"), bytes(32 * 2**20))
+    request = PutBlob(BlobId("job", 1, "digest"), bytes(32 * 2**20))
     assert await call_peer(request, delay_seconds=0.5, timeout_seconds=0.1) == b"stored"
 
 
 def create_checkpoint(size):
-    return peers.PutCheckpoint("job", 1, 0, 1, 1, "digest", memoryview(bytes(size)))
+    return PutCheckpoint("job", 1, 0, 1, 1, "digest", memoryview(bytes(size)))
 
 
 async def test_read_timeout_of_a_checkpoint_grows_with_its_size():
@@ -70,10 +76,10 @@ async def test_checkpoint_that_keeps_moving_does_not_time_out(monkeypatch, has_s
     application = web.Application(handler_args={"read_bufsize": 2**14} if has_small_buffers else {})
     if has_small_buffers:
         monkeypatch.setattr(send_progress, "_MAX_BUFFER_SECONDS", 0)
-    application.router.add_post(peers.PEER_PATH, read_slowly)
+    application.router.add_post(PEER_PATH, read_slowly)
     server = test_utils.TestServer(application, socket_factory=create_listener)
     async with server, aiohttp.ClientSession() as session:
-        transport = peers.HttpPeerTransport(session, KeyRing("token"), 0.5)
+        transport = HttpPeerTransport(session, KeyRing("token"), 0.5)
         call = transport.call(str(server.make_url("")), create_checkpoint(2**20))
         outcomes = await asyncio.gather(call, return_exceptions=True)
     assert outcomes == [b"stored"]
@@ -81,7 +87,7 @@ async def test_checkpoint_that_keeps_moving_does_not_time_out(monkeypatch, has_s
 
 @pytest.mark.parametrize("read_size", [0, 2**20, 8 * 2**20])
 async def test_checkpoint_that_stops_moving_times_out(monkeypatch, read_size):
-    monkeypatch.setattr(peers, "_MIN_BYTES_PER_SECOND", 2**30)
+    monkeypatch.setattr("rookfl.node.peers.transport._MIN_BYTES_PER_SECOND", 2**30)
     monkeypatch.setattr(send_progress, "_MAX_BUFFER_SECONDS", 0.3)
     writers = []
 
@@ -91,7 +97,7 @@ async def test_checkpoint_that_stops_moving_times_out(monkeypatch, read_size):
 
     server = await asyncio.start_server(read_part, "127.0.0.1")
     async with server, aiohttp.ClientSession() as session, asyncio.timeout(30):
-        transport = peers.HttpPeerTransport(session, KeyRing("token"), 0.3)
+        transport = HttpPeerTransport(session, KeyRing("token"), 0.3)
         url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
         with pytest.raises(UnavailableError, match="Timeout"):
             await transport.call(url, create_checkpoint(8 * 2**20))
@@ -101,14 +107,14 @@ async def test_checkpoint_that_stops_moving_times_out(monkeypatch, read_size):
 
 async def test_small_request_times_out():
     with pytest.raises(UnavailableError):
-        await call_peer(peers.ReadState(), delay_seconds=60, timeout_seconds=0.1)
+        await call_peer(ReadState(), delay_seconds=60, timeout_seconds=0.1)
 
 
 @pytest.mark.timeout(60)
 async def test_every_request_without_a_body_ends():
     for _ in range(3):
         with pytest.raises(msgspec.DecodeError):
-            await peers.receive_request(aiohttp.EMPTY_PAYLOAD, memoryview(b""))
+            await receive_request(aiohttp.EMPTY_PAYLOAD, memoryview(b""))
 
 
 async def test_request_of_another_release_is_refused():
@@ -117,4 +123,4 @@ async def test_request_of_another_release_is_refused():
     stream.feed_data(content)
     stream.feed_eof()
     with pytest.raises(RefusalError, match="GetCensusRanks"):
-        await peers.receive_request(stream, memoryview(bytearray(len(content))))
+        await receive_request(stream, memoryview(bytearray(len(content))))

@@ -11,7 +11,7 @@ import statistics
 from rookfl.aggregator.timeouts import SharedTimeout
 from rookfl.core.devices.readiness import MemberStatus, Readiness
 from rookfl.core.rounds.jobs import Job
-from rookfl.node.peers import GetReadiness
+from rookfl.node.peers.selection import GetReadiness
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state.view import ClusterView
 

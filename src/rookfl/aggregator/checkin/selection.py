@@ -16,7 +16,7 @@ from rookfl.core.rounds.routed_evaluations import (
     get_max_period,
     has_finished_slots,
 )
-from rookfl.node.peers import GetCandidates
+from rookfl.node.peers.selection import GetCandidates
 from rookfl.node.routing import JobRouter
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS, CheckIn
 from rookfl.protocol.errors import UnavailableError

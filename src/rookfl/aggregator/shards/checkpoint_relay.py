@@ -9,7 +9,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from rookfl.auth.key_rings import derive_key
 from rookfl.core.rounds.nodes import Node
-from rookfl.node.peers import PeerTransport, PutCheckpoint, RelayCheckpoint
+from rookfl.node.peers.tasks import PutCheckpoint, RelayCheckpoint
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.view import ClusterView
 

@@ -11,13 +11,9 @@ from rookfl.aggregator.shards.checkpoint_relay import CheckpointRelay
 from rookfl.core.aggregation.accumulator import get_max_checkpoint_size, pack_checkpoint
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node, get_domain_ranks
-from rookfl.node.peers import (
-    HEDGE_SECONDS,
-    GetCheckpoint,
-    PeerTransport,
-    PutCheckpoint,
-    fetch_content,
-)
+from rookfl.node.peers.fetching import HEDGE_SECONDS, fetch_content
+from rookfl.node.peers.tasks import GetCheckpoint, PutCheckpoint
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_hedged
 from rookfl.storage.state.snapshot import Snapshot

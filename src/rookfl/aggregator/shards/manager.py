@@ -11,7 +11,8 @@ from rookfl.auth.tickets import Ticket
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.blocking import format_reason
 from rookfl.core.rounds.jobs import ShardHead
-from rookfl.node.peers import CloseShard, PeerTransport
+from rookfl.node.peers.tasks import CloseShard
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.node.reachability import find_unreachable_peers, is_aggregator_partitioned
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import format_head_key

@@ -8,7 +8,8 @@ from async_lru import alru_cache
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.core.aggregation.accumulator import encode_checkpoint_reports, slice_checkpoint
 from rookfl.core.aggregation.packing import pack_values
-from rookfl.node.peers import GetSlice, PeerTransport, SumSlices, add_slice_reply
+from rookfl.node.peers.tasks import GetSlice, SumSlices, add_slice_reply
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_all
 from rookfl.storage.state.view import ClusterView

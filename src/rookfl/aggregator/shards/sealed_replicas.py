@@ -14,7 +14,7 @@ from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node
-from rookfl.node.peers import PutCheckpoint
+from rookfl.node.peers.tasks import PutCheckpoint
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import format_head_key
 from rookfl.storage.state.snapshot import Snapshot

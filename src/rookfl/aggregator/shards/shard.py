@@ -25,7 +25,7 @@ from rookfl.core.rounds.blocking import get_retry_seconds
 from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.weighting.weight_limit import sum_correction_weights
-from rookfl.node.peers import ClosedShard, PutCheckpoint
+from rookfl.node.peers.tasks import ClosedShard, PutCheckpoint
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import (
     decode_record,

@@ -11,7 +11,7 @@ from rookfl.etcd_supervisor.member_state import TWO_COORDINATORS_ADVICE
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.http import create_json_response
 from rookfl.node.key_holders.certificates import fetch_holder_credentials
-from rookfl.node.peers import AwaitCatchUp
+from rookfl.node.peers.lifecycle import AwaitCatchUp
 from rookfl.node.runtime import NodeRuntime
 from rookfl.protocol import administration
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError

@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.node.monitoring.activity import Attempt, Event, merge_attempts
-from rookfl.node.peers import GetAttempts
+from rookfl.node.peers.control import GetAttempts
 from rookfl.protocol.errors import UnavailableError
 
 logger = logging.getLogger(__name__)

@@ -20,7 +20,8 @@ from rookfl.core.records.rounds import NEXT_PHASES, Phase, Round
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
 from rookfl.node.monitoring.activity import Attempt, AttemptKey, Event
-from rookfl.node.peers import GetAttempts, PeerTransport
+from rookfl.node.peers.control import GetAttempts
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.view import ClusterView

@@ -12,8 +12,9 @@ import msgspec
 from rookfl.coordinator.dashboard.activity_store import ActivityStore
 from rookfl.coordinator.dashboard.events import Change, find_changes
 from rookfl.core.rounds.nodes import Node
-from rookfl.node import peers
 from rookfl.node.monitoring.activity import Activity, Attempt, Event, EventKind, StratumCounts
+from rookfl.node.peers.control import GetActivity
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_plan
 from rookfl.storage.state.snapshot import Snapshot
@@ -31,7 +32,7 @@ _SAVE_SECONDS = 5.0
 class ActivityMonitor:
     """No round depends on it, and it writes nothing to etcd."""
 
-    def __init__(self, view: ClusterView, transport: peers.PeerTransport, path: Path) -> None:
+    def __init__(self, view: ClusterView, transport: PeerTransport, path: Path) -> None:
         self.store = ActivityStore()
         # The local time of the last snapshot.
         self.observed_at: float | None = None
@@ -117,7 +118,7 @@ class ActivityMonitor:
                         self.store.merge_attempt(key, Attempt(strata=strata))
 
     async def _poll_node(self, node: Node) -> None:
-        request = peers.GetActivity(self._sequences.get(node.instance, 0))
+        request = GetActivity(self._sequences.get(node.instance, 0))
         try:
             reply = await self._transport.call(node.peer_url, request)
         except UnavailableError:

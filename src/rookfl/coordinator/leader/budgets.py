@@ -29,7 +29,8 @@ from rookfl.core.rounds.close_rule import (
 )
 from rookfl.core.rounds.downloads import add_copy_spacing, estimate_download_size
 from rookfl.core.rounds.jobs import Job
-from rookfl.node import peers
+from rookfl.node.peers.learning import GetArrivals
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.encodings import estimate_transfer_sizes
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -45,7 +46,7 @@ class ArrivalCollector:
     def __init__(
         self,
         view: ClusterView,
-        transport: peers.PeerTransport,
+        transport: PeerTransport,
         task_group: asyncio.TaskGroup,
         job_id: str,
     ) -> None:
@@ -69,7 +70,7 @@ class ArrivalCollector:
         replies = await call_aggregators(
             self._view,
             self._transport,
-            lambda node: peers.GetArrivals(self._job_id, self._sequences.get(node.instance, 0)),
+            lambda node: GetArrivals(self._job_id, self._sequences.get(node.instance, 0)),
         )
         for instance, reply in replies.items():
             changes = msgspec.msgpack.decode(reply, type=ArrivalChanges)

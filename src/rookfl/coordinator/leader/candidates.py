@@ -18,7 +18,14 @@ from rookfl.core.rounds.routed_evaluations import (
     list_routed_jobs,
     list_sharing_jobs,
 )
-from rookfl.node import peers
+from rookfl.node.peers import PeerRequest
+from rookfl.node.peers.selection import (
+    GetCandidates,
+    GetDeferredDevices,
+    GetFleetSample,
+    ListSampledJobs,
+)
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -30,8 +37,8 @@ _CANDIDATE_DECODER = msgspec.msgpack.Decoder(dict[bytes, Candidate])
 
 async def call_aggregators(
     view: ClusterView,
-    transport: peers.PeerTransport,
-    request: peers.PeerRequest | Callable[[Node], peers.PeerRequest],
+    transport: PeerTransport,
+    request: PeerRequest | Callable[[Node], PeerRequest],
 ) -> dict[str, bytes]:
     """Return the replies of the live aggregators that answer in time, by instance.
 
@@ -44,7 +51,7 @@ async def call_aggregators(
             async with asyncio.timeout(_CALL_TIMEOUT_FACTOR * view.timeout_seconds):
                 replies[node.instance] = await transport.call(node.peer_url, create_request(node))
 
-    def create_request(node: Node) -> peers.PeerRequest:
+    def create_request(node: Node) -> PeerRequest:
         return request(node) if callable(request) else request
 
     def is_addressed(node: Node) -> bool:
@@ -53,18 +60,18 @@ async def call_aggregators(
         return node.role == "aggregator"
 
     nodes = list(filter(is_addressed, snapshot.live_nodes.values()))
-    if not isinstance(request, peers.ListSampledJobs | peers.GetFleetSample):
+    if not isinstance(request, ListSampledJobs | GetFleetSample):
         # A set-aside one redirects its candidates, and would delay every call.
         nodes = [node for node in nodes if node.instance not in snapshot.set_aside_instances]
     await asyncio.gather(*map(call, nodes))
-    needs_reply = isinstance(request, peers.GetCandidates | peers.GetAbsences)
+    needs_reply = isinstance(request, GetCandidates | GetDeferredDevices)
     if nodes and needs_reply and not replies:
         raise UnavailableError("no aggregator answered")
     return replies
 
 
 class CandidateCollector:
-    def __init__(self, view: ClusterView, transport: peers.PeerTransport, job_id: str) -> None:
+    def __init__(self, view: ClusterView, transport: PeerTransport, job_id: str) -> None:
         self._view = view
         self._transport = transport
         self._job_id = job_id
@@ -95,7 +102,7 @@ class CandidateCollector:
             # Asking all of them keeps the delay of a heartbeat from excluding any device.
             active_id = job.live_rounds[0].round_id if job.live_rounds else 0
             purpose = get_selection_purpose(job)
-            request = peers.GetCandidates(self._job_id, round_id, is_evaluation, active_id, purpose)
+            request = GetCandidates(self._job_id, round_id, is_evaluation, active_id, purpose)
             for reply in (await call_aggregators(self._view, self._transport, request)).values():
                 candidates |= _CANDIDATE_DECODER.decode(reply)
         # A running job without evaluators may still have other candidates.
@@ -107,7 +114,7 @@ class CandidateCollector:
         self, snapshot: Snapshot, job: Job
     ) -> tuple[list[Job], float]:
         """Return the jobs that share the devices of `job`, and the last return time of those."""
-        request = peers.GetAbsences(self._job_id)
+        request = GetDeferredDevices(self._job_id)
         replies = await call_aggregators(self._view, self._transport, request)
         reports = [
             msgspec.msgpack.decode(reply, type=DeferredDevices) for reply in replies.values()

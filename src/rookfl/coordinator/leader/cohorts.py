@@ -17,7 +17,8 @@ from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import pipeline
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
-from rookfl.node import peers
+from rookfl.node.peers.selection import GetReadiness
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.storage.state.rounds import read_cohort
 from rookfl.storage.state.view import ClusterView
 
@@ -105,7 +106,7 @@ class TrackedCohort:
 
 
 class CohortTracker:
-    def __init__(self, view: ClusterView, transport: peers.PeerTransport, job_id: str) -> None:
+    def __init__(self, view: ClusterView, transport: PeerTransport, job_id: str) -> None:
         self._view = view
         self._transport = transport
         self._job_id = job_id
@@ -130,12 +131,12 @@ class CohortTracker:
         if not cohorts:
             return
 
-        def create_request(node: Node) -> peers.GetReadiness:
+        def create_request(node: Node) -> GetReadiness:
             sequences = {
                 round_id: cohort.replies.get(node.instance, Readiness()).sequence
                 for round_id, cohort in cohorts.items()
             }
-            return peers.GetReadiness(self._job_id, sequences)
+            return GetReadiness(self._job_id, sequences)
 
         replies = await call_aggregators(self._view, self._transport, create_request)
         for instance, content in replies.items():

@@ -40,8 +40,9 @@ from rookfl.core.versions.publication import (
     InvalidRoundError,
     Publication,
 )
-from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
+from rookfl.node.peers.tasks import StoredVersion, StoreVersion
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_planned_round
 from rookfl.storage.state.view import ClusterView
@@ -93,7 +94,7 @@ class VersionDeriver:
     def __init__(
         self,
         view: ClusterView,
-        transport: peers.PeerTransport,
+        transport: PeerTransport,
         key_holders: KeyHolderClient,
         replicator: BlobReplicator,
     ) -> None:
@@ -123,7 +124,7 @@ class VersionDeriver:
             return False
         return shared.task.done() and not has_failed(shared.task)
 
-    async def store_version(self, request: peers.StoreVersion) -> bytes:
+    async def store_version(self, request: StoreVersion) -> bytes:
         """The work continues without the request, or this node would have to fetch the blobs."""
         job = self._view.snapshot.jobs.get(request.job_id)
         if not (job and job.active_round and job.active_round.round_id == request.round_id):
@@ -144,9 +145,7 @@ class VersionDeriver:
             manifest_digest = await _wait_for_task(task)
         except InvalidRoundError as error:
             raise UnavailableError(str(error)) from error
-        return msgspec.msgpack.encode(
-            peers.StoredVersion(self._view.node.instance, manifest_digest)
-        )
+        return msgspec.msgpack.encode(StoredVersion(self._view.node.instance, manifest_digest))
 
     async def find_model(self, blob_id: BlobId) -> bytes | None:
         """Return the model of a derivation, which aggregators fetch before it is on the disk."""

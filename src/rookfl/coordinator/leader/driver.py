@@ -36,8 +36,8 @@ from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job
-from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.events import isolate_errors
@@ -60,7 +60,7 @@ class JobDriver:
     def __init__(
         self,
         view: ClusterView,
-        transport: peers.PeerTransport,
+        transport: PeerTransport,
         key_holders: KeyHolderClient,
         replicator: BlobReplicator,
         deriver: VersionDeriver,

@@ -10,7 +10,8 @@ from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.core.quality import fleet_sample
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import get_return_seconds, list_routed_jobs
-from rookfl.node import peers
+from rookfl.node.peers.selection import GetFleetSample, ListSampledJobs
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import fleet_summaries
 from rookfl.storage.state.events import isolate_errors
@@ -26,14 +27,14 @@ _JOB_IDS_DECODER = msgspec.msgpack.Decoder(list[str])
 
 
 class FleetCollector:
-    def __init__(self, view: ClusterView, transport: peers.PeerTransport) -> None:
+    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
         self._view = view
         self._transport = transport
 
     async def run(self) -> None:
         while True:
             await asyncio.sleep(COLLECTION_INTERVAL_SECONDS)
-            replies = await call_aggregators(self._view, self._transport, peers.ListSampledJobs())
+            replies = await call_aggregators(self._view, self._transport, ListSampledJobs())
             job_ids = {
                 item for reply in replies.values() for item in _JOB_IDS_DECODER.decode(reply)
             }
@@ -50,7 +51,7 @@ class FleetCollector:
         summary = stored or FleetSummary(job.salt_digest, now, tuple(aggregators))
         routed_jobs = list_routed_jobs(view.snapshot.jobs.values(), job.job_id)
         names = _list_attribute_names([job, *routed_jobs])
-        request = peers.GetFleetSample(job.job_id, job.salt_digest, names)
+        request = GetFleetSample(job.job_id, job.salt_digest, names)
         replies: dict[str, bytes] = {}
         for _ in range(_ATTEMPT_COUNT):
             replies |= await call_aggregators(view, self._transport, request)

@@ -14,7 +14,8 @@ from rookfl.core.quality.paired_scores import DeviceReport, sum_reports
 from rookfl.core.records.guard import Check
 from rookfl.core.rounds import guard, transitions
 from rookfl.core.rounds.jobs import Job
-from rookfl.node import peers
+from rookfl.node.peers.lifecycle import GetScores
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.storage.state.events import isolate_errors
 from rookfl.storage.state.snapshot import Snapshot
@@ -30,7 +31,7 @@ class ScoreCollector:
     def __init__(
         self,
         view: ClusterView,
-        transport: peers.PeerTransport,
+        transport: PeerTransport,
         writer: JobWriter,
         replicator: BlobReplicator,
         task_group: asyncio.TaskGroup,
@@ -104,7 +105,7 @@ class ScoreCollector:
         assert check is not None
         if not await self._check_models(snapshot, job, check):
             return
-        request = peers.GetScores(job.job_id, check.check_id)
+        request = GetScores(job.job_id, check.check_id)
         replies = await call_aggregators(self._view, self._transport, request)
         reports: dict[str, DeviceReport] = {}
         for reply in replies.values():

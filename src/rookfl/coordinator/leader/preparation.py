@@ -24,7 +24,9 @@ from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.downloads import set_copy_spacing
 from rookfl.core.rounds.jobs import Job, ShardHead, select_summed_heads, sum_progress
-from rookfl.node import peers
+from rookfl.node.peers.downloads import StageVersion
+from rookfl.node.peers.tasks import ClosedShard, CloseShard, StoreVersion
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_all
 from rookfl.storage.state.snapshot import Snapshot
@@ -53,7 +55,7 @@ class VersionPreparer:
     def __init__(
         self,
         view: ClusterView,
-        transport: peers.PeerTransport,
+        transport: PeerTransport,
         replicator: BlobReplicator,
         deriver: VersionDeriver,
         plugin_process: PluginProcess,
@@ -133,12 +135,12 @@ class VersionPreparer:
         return self._view.get_unix_time() < unix_time + _MAX_RECORD_AGE_SECONDS
 
     async def _prepare_early(self, snapshot: Snapshot, job: Job, active: Round) -> PreparedVersion:
-        async def close_shard(head: ShardHead) -> peers.ClosedShard:
+        async def close_shard(head: ShardHead) -> ClosedShard:
             if (owner := snapshot.live_nodes.get(head.owner)) is None:
                 raise UnavailableError(f"the owner of shard {head.index} is not live")
-            request = peers.CloseShard(job.job_id, active.round_id, head.index)
+            request = CloseShard(job.job_id, active.round_id, head.index)
             reply = await self._transport.call(owner.peer_url, request)
-            shard = msgspec.msgpack.decode(reply, type=peers.ClosedShard)
+            shard = msgspec.msgpack.decode(reply, type=ClosedShard)
             # The shard may have moved away and back, and the owner may not have noticed either.
             if shard.head.epoch != head.epoch:
                 raise UnavailableError(f"shard {head.index} was closed in an earlier epoch")
@@ -166,7 +168,7 @@ class VersionPreparer:
         # No owner replaces a lost copy of a sealed checkpoint, so the followers keep the result.
         is_late = self._view.clock.get_time() > active.phase_started_at + self._view.poll_seconds
         if allows_early_derivation(job) and (is_large or (is_late and value_count is None)):
-            request = peers.StoreVersion(job.job_id, active.round_id, heads, value_count)
+            request = StoreVersion(job.job_id, active.round_id, heads, value_count)
             confirmations = self._replicator.request_derivations(job, request)
         try:
             publication, levels = await self._deriver.derive_version(
@@ -198,7 +200,7 @@ class VersionPreparer:
         # A retry has another publication time, for which the aggregators would derive more copies.
         if not job.is_private and record.manifest_digest != self._staged_digest:
             self._staged_digest = record.manifest_digest
-            request = peers.StageVersion(job.job_id, record)
+            request = StageVersion(job.job_id, record)
             self._staging_task = start_task(call_aggregators(self._view, self._transport, request))
         sealed = msgspec.structs.replace(active, phase=Phase.SEALED)
         published = transitions.publish_round(current, sealed, record, sum_progress(heads), now, 0)

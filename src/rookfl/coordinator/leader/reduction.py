@@ -13,7 +13,9 @@ from rookfl.core.aggregation.accumulator import Accumulator, is_checksum_valid
 from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.nodes import Node
 from rookfl.core.rounds.transitions import interleave_domains
-from rookfl.node import peers
+from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
+from rookfl.node.peers.tasks import GetCheckpoint, GetReports, SumSlices, add_slice_reply
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.view import ClusterView
@@ -35,7 +37,7 @@ class UnreachableCheckpointError(UnavailableError):
 
 
 class ShardReducer:
-    def __init__(self, view: ClusterView, transport: peers.PeerTransport) -> None:
+    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
         self._view = view
         self._transport = transport
         # By job ID: the round ID, the local time of its last failed fetch, and the failing seconds.
@@ -74,7 +76,7 @@ class ShardReducer:
         if not methods or assignment.is_led_by(self._view.node):
             methods.append(partial(self._fetch_checkpoints, heads, parameter_count))
         # A slice crosses two links.
-        hedge_seconds = peers.get_hedge_seconds(2 * 8 * parameter_count)
+        hedge_seconds = get_hedge_seconds(2 * 8 * parameter_count)
         try:
             results = await call_hedged(lambda call: call(), methods, hedge_seconds=hedge_seconds)
         except UnavailableError as error:
@@ -111,14 +113,14 @@ class ShardReducer:
                 key: choose_holder(nodes, reducer).instance for key, nodes in holders.items()
             }
             target = accumulator.total[start : start + _SLICE_LENGTH]
-            request = peers.SumSlices(sources, start, start + target.size)
+            request = SumSlices(sources, start, start + target.size)
             async with fetch_slots:
                 content = await self._transport.call(reducer.peer_url, request)
-            peers.add_slice_reply(target, content)
+            add_slice_reply(target, content)
 
         async def fetch_reports(digest: str) -> None:
             holder = holders[digest][0]
-            reply = await self._transport.call(holder.peer_url, peers.GetReports(digest))
+            reply = await self._transport.call(holder.peer_url, GetReports(digest))
             content = reply[_DIGEST_LENGTH:]
             if compute_digest(content).encode() != reply[:_DIGEST_LENGTH]:
                 raise UnavailableError(f"{holder.name} sent corrupt reports of {digest}")
@@ -149,14 +151,14 @@ class ShardReducer:
         fetch_slots = _create_fetch_slots(size)
 
         async def fetch_checkpoint(head: ShardHead) -> None:
-            request = peers.GetCheckpoint(str(head.digest))
+            request = GetCheckpoint(str(head.digest))
             async with fetch_slots:
                 snapshot = self._view.snapshot
                 # A checkpoint that has been committed meanwhile has more holders.
                 committed = snapshot.shard_heads.get(head.job_id, ())
                 latest = next((other for other in committed if other.digest == head.digest), head)
                 holders = snapshot.get_holders(latest)
-                content = await peers.fetch_content(self._transport, holders, request, size)
+                content = await fetch_content(self._transport, holders, request, size)
             accumulator.add_checkpoint(content)
 
         await call_all(fetch_checkpoint, heads)

@@ -17,7 +17,8 @@ from rookfl.core.devices.slots import Pacing, SlotSet
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_finished_slots, has_shared_evaluation
 from rookfl.core.rounds.steering import PeriodController, estimate_device_count
-from rookfl.node import peers
+from rookfl.node.peers.selection import GetFleetRanks, TakeSlots
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.events import isolate_errors
 from rookfl.storage.state.view import ClusterView
@@ -35,7 +36,7 @@ class PaceSteering:
     def __init__(
         self,
         view: ClusterView,
-        transport: peers.PeerTransport,
+        transport: PeerTransport,
         get_driver: Callable[[str], JobDriver],
     ) -> None:
         self._view = view
@@ -56,7 +57,7 @@ class PaceSteering:
                     await self._update_jobs()
 
     async def _update_jobs(self) -> None:
-        replies = await call_aggregators(self._view, self._transport, peers.TakeSlots())
+        replies = await call_aggregators(self._view, self._transport, TakeSlots())
         tags: dict[str, list[int]] = defaultdict(list)
         for reply in replies.values():
             for job_id, job_tags in _SLOTS_DECODER.decode(reply).items():
@@ -92,7 +93,7 @@ class PaceSteering:
 
     async def _count_devices(self, job_id: str) -> float:
         """Return the number of the job's distinct devices, or infinity if it is unknown."""
-        replies = await call_aggregators(self._view, self._transport, peers.GetFleetRanks(job_id))
+        replies = await call_aggregators(self._view, self._transport, GetFleetRanks(job_id))
         ranks = [rank for reply in replies.values() for rank in _RANKS_DECODER.decode(reply)]
         return estimate_device_count(ranks) if ranks else math.inf
 

@@ -9,7 +9,7 @@ from rookfl.coordinator.leader.steering import PaceSteering
 from rookfl.coordinator.leader.supervisor import JobSupervisor
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Leader
-from rookfl.node.peers import PeerTransport
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.node.reachability import find_unreachable_peers, is_leader_partitioned
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView

@@ -20,7 +20,8 @@ from rookfl.core.rounds import transitions
 from rookfl.core.rounds.gate_candidates import add_candidate
 from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
-from rookfl.node import peers
+from rookfl.node.peers.control import ReadState
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.storage.state import records
 from rookfl.storage.state.audit import HEAD_KEY
 from rookfl.storage.state.evaluations import format_evaluation_key, format_receipts_key
@@ -35,7 +36,7 @@ class JobWriter:
     """Its callers write one at a time, so that the steps of one job do not fail each other."""
 
     def __init__(
-        self, view: ClusterView, transport: peers.PeerTransport, task_group: asyncio.TaskGroup
+        self, view: ClusterView, transport: PeerTransport, task_group: asyncio.TaskGroup
     ) -> None:
         self._view = view
         self._transport = transport
@@ -177,9 +178,7 @@ class JobWriter:
         )
         if stored := result.jobs.get(job.job_id):
             _log_transition(before, stored)
-        self._task_group.create_task(
-            call_aggregators(self._view, self._transport, peers.ReadState())
-        )
+        self._task_group.create_task(call_aggregators(self._view, self._transport, ReadState()))
 
 
 def _prepare_job_write(

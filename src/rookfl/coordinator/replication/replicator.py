@@ -13,15 +13,11 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.versions.forecast import estimate_version_sizes
 from rookfl.core.versions.publication import Publication
-from rookfl.node.peers import (
-    GetBlob,
-    PeerTransport,
-    PutBlob,
-    StoredVersion,
-    StoreVersion,
-    fetch_content,
-    get_hedge_seconds,
-)
+from rookfl.node.peers.downloads import GetBlob
+from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
+from rookfl.node.peers.lifecycle import PutBlob
+from rookfl.node.peers.tasks import StoredVersion, StoreVersion
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.hedging import call_all, call_hedged

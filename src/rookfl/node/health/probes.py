@@ -17,7 +17,7 @@ from rookfl.auth.key_rings import KeyRing
 from rookfl.core.placement.pings import Ping, SegmentCounts, sum_counts
 from rookfl.core.rounds.nodes import Node
 from rookfl.node.config import PeerTlsConfig
-from rookfl.node.peers import BUFFER_SIZE
+from rookfl.node.peers.transport import BUFFER_SIZE
 from rookfl.node.sessions import create_session
 from rookfl.system.host_counters import read_socket_segment_counts
 from rookfl.system.retransmission import discard_unsent_bytes

@@ -19,7 +19,7 @@ from rookfl.node.key_holders.messages import (
     RegistrationResult,
     SealedReport,
 )
-from rookfl.node.peers import BUFFER_SIZE
+from rookfl.node.peers.transport import BUFFER_SIZE
 from rookfl.protocol.errors import (
     ErrorCode,
     ErrorReply,

@@ -1,0 +1,11 @@
+"""Requests between nodes. Each is one MessagePack POST, and each reply is bytes."""
+
+from msgspec import Struct
+
+
+class PeerRequest(Struct, frozen=True, tag=True):
+    """The name of a subclass is its tag on the wire."""
+
+
+class ContentRequest(PeerRequest, frozen=True):
+    """Its last field is a large `content`, which is sent and decoded without a copy."""

@@ -1,0 +1,20 @@
+"""The control plane's requests."""
+
+from rookfl.node.peers import PeerRequest
+
+
+class ReadState(PeerRequest, frozen=True):
+    """To an aggregator: etcd has changed. This only saves it the wait for its next poll."""
+
+
+class GetActivity(PeerRequest, frozen=True):
+    """To any node. The reply has the monitoring records that changed after `sequence`."""
+
+    sequence: int
+
+
+class GetAttempts(PeerRequest, frozen=True):
+    """To a coordinator, for the archived attempts after `sequence`, or all if its ID differs."""
+
+    archive_id: str
+    sequence: int

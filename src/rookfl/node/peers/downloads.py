@@ -1,0 +1,30 @@
+"""Requests that move models to the aggregators."""
+
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.node.peers import PeerRequest
+
+
+class GetBlob(PeerRequest, frozen=True):
+    """To a coordinator, or to an aggregator for a model. Without a copy, the reply is empty."""
+
+    blob_id: BlobId
+
+
+class GetModelPart(PeerRequest, frozen=True):
+    """To a coordinator, or to an aggregator that relays it. Without a copy, the reply is empty."""
+
+    blob_id: BlobId
+    index: int
+    part_count: int
+
+    def select_part(self, content: bytes) -> bytes:
+        size = -(-len(content) // self.part_count)
+        return content[self.index * size : (self.index + 1) * size]
+
+
+class StageVersion(PeerRequest, frozen=True):
+    """To an aggregator: `record` is likely to be published next. This only saves time."""
+
+    job_id: str
+    record: VersionRecord

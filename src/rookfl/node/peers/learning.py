@@ -1,0 +1,10 @@
+"""Requests for the time budget and the close rule."""
+
+from rookfl.node.peers import PeerRequest
+
+
+class GetArrivals(PeerRequest, frozen=True):
+    """To an aggregator. The reply is the job's `ArrivalChanges` after `sequence`."""
+
+    job_id: str
+    sequence: int

@@ -1,0 +1,22 @@
+"""Requests that store blobs and check the quality of versions."""
+
+from rookfl.core.records.identifiers import BlobId
+from rookfl.node.peers import ContentRequest, PeerRequest
+
+
+class PutBlob(ContentRequest, frozen=True):
+    """To a coordinator. The reply is its instance, sent after the fsync."""
+
+    blob_id: BlobId
+    content: memoryview
+
+
+class AwaitCatchUp(PeerRequest, frozen=True):
+    """To a coordinator. The reply is the ID of a job whose published blobs it lacks, or empty."""
+
+
+class GetScores(PeerRequest, frozen=True):
+    """To an aggregator. The reply has each `DeviceReport` of the guard's check, by device tag."""
+
+    job_id: str
+    check_id: int

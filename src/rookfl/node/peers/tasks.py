@@ -1,0 +1,98 @@
+"""Requests that replicate, close and add shards, and derive their version."""
+
+from msgspec import Struct
+
+from rookfl.core.aggregation import packing
+from rookfl.core.rounds.jobs import ShardHead
+from rookfl.node.peers import ContentRequest, PeerRequest
+from rookfl.protocol.errors import UnavailableError
+from rookfl.tensors import Buffer, IntVector
+
+
+class StoreVersion(PeerRequest, frozen=True):
+    """To a coordinator: derive the version of these checkpoints. The reply follows the fsync."""
+
+    job_id: str
+    round_id: int
+    heads: list[ShardHead]
+    value_count: int | None
+
+
+class StoredVersion(Struct, frozen=True):
+    instance: str
+    # The manifest lists the digest of every other blob.
+    manifest_digest: str
+
+
+class CloseShard(PeerRequest, frozen=True):
+    """To an owner, once etcd has the round as draining. The reply is a `ClosedShard`."""
+
+    job_id: str
+    round_id: int
+    index: int
+
+
+class ClosedShard(Struct, frozen=True):
+    # It describes the last checkpoint, which the owner serves and may not have committed yet.
+    head: ShardHead
+    value_count: int
+
+
+class GetCheckpoint(PeerRequest, frozen=True):
+    """To an aggregator. The reply is empty if it has no copy."""
+
+    digest: str
+
+
+class GetReports(PeerRequest, frozen=True):
+    """To a holder. The reply is a digest, then its content: the checkpoint with an empty sum."""
+
+    digest: str
+
+
+class GetSlice(PeerRequest, frozen=True):
+    """To a holder. The reply is the values `start:stop` of the checkpoint's sum, in its form."""
+
+    digest: str
+    start: int
+    stop: int
+
+
+class SumSlices(PeerRequest, frozen=True):
+    """To an aggregator. The reply is the sum of the `GetSlice` replies of several checkpoints."""
+
+    # By checkpoint digest: the instance of the holder to ask.
+    holders: dict[str, str]
+    start: int
+    stop: int
+    # An aggregator of format 5 needs it.
+    is_packed: bool = True
+
+
+class PutCheckpoint(ContentRequest, frozen=True):
+    """To an aggregator. The reply is its instance."""
+
+    job_id: str
+    round_id: int
+    index: int
+    epoch: int
+    sequence: int
+    digest: str
+    content: memoryview
+
+
+class RelayCheckpoint(ContentRequest, frozen=True):
+    """To a coordinator, which passes it to the aggregator `instance` and returns its reply."""
+
+    instance: str
+    nonce: bytes
+    # An encrypted `PutCheckpoint`.
+    content: memoryview
+
+
+def add_slice_reply(total: IntVector, content: Buffer, start: int = 0) -> None:
+    """Add the reply to `GetSlice` from `start`, or to `SumSlices`."""
+    try:
+        packing.add_values(total, content, start)
+    except ValueError as error:
+        raise UnavailableError(str(error)) from error

@@ -1,0 +1,108 @@
+"""Sends requests to peers over HTTP."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
+from typing import Protocol
+
+import aiohttp
+import msgspec
+
+from rookfl.auth.key_rings import KeyRing
+from rookfl.node.peers import ContentRequest, PeerRequest
+from rookfl.node.send_progress import MonitoredBody
+from rookfl.protocol.errors import UnavailableError
+from rookfl.system.serialization.messagepack import encode_parts
+
+PEER_PATH = "/v1/peer"
+# A connection moves one buffer per loop iteration. With aiohttp's default size, a checkpoint takes
+# seconds on an aggregator that is busy with uploads.
+BUFFER_SIZE = 4 * 2**20
+
+_MIN_BYTES_PER_SECOND = 2**20
+
+
+class PeerTransport(Protocol):
+    async def call(self, peer_url: str, request: PeerRequest) -> bytes:
+        """Return the reply, or raise `UnavailableError`."""
+
+
+class HttpPeerTransport:
+    def __init__(
+        self, session: aiohttp.ClientSession, peer_token: KeyRing, timeout_seconds: float
+    ) -> None:
+        self._session = session
+        self._peer_token = peer_token
+        self._timeout_seconds = timeout_seconds
+
+    async def call(self, peer_url: str, request: PeerRequest) -> bytes:
+        parts = _encode_request(request)
+        size = sum(map(len, parts))
+        timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
+        # `sock_read` starts once the kernel has the body, which may leave slowly.
+        has_content = isinstance(request, ContentRequest)
+        return await send_peer_request(
+            self._session,
+            self._peer_token,
+            peer_url + PEER_PATH,
+            parts,
+            aiohttp.ClientTimeout(sock_read=None if has_content else self._timeout_seconds),
+            head_timeout_seconds=None if has_content else timeout_seconds,
+            stall_timeout_seconds=timeout_seconds if has_content else None,
+        )
+
+
+async def send_peer_request(
+    session: aiohttp.ClientSession,
+    peer_token: KeyRing,
+    url: str,
+    body_parts: Sequence[memoryview],
+    client_timeout: aiohttp.ClientTimeout,
+    head_timeout_seconds: float | None = None,
+    stall_timeout_seconds: float | None = None,
+) -> bytes:
+    """POST `body_parts`, or GET if there are none. Raise `UnavailableError` without a 200 reply.
+
+    `head_timeout_seconds` limits the time until the head of the reply has arrived.
+    `stall_timeout_seconds` limits the time from the body's last progress until the reply's end.
+    """
+    headers = {"Authorization": f"Bearer {peer_token.get_active_key()}"}
+    method = "GET"
+    body: AsyncIterator[memoryview] | MonitoredBody | None = None
+    stall_limit: AbstractAsyncContextManager[None] = nullcontext()
+    if body_parts:
+        method, body = "POST", _iterate_blocks(body_parts)
+        headers["Content-Length"] = str(sum(map(len, body_parts)))
+        if stall_timeout_seconds is not None:
+            body = MonitoredBody(body)  # type: ignore[arg-type]
+            stall_limit = body.limit_stall(stall_timeout_seconds)
+    try:
+        async with stall_limit:
+            async with asyncio.timeout(head_timeout_seconds):
+                response = await session.request(
+                    method,
+                    url,
+                    data=body,
+                    headers=headers,
+                    read_bufsize=BUFFER_SIZE,
+                    timeout=client_timeout,
+                )
+            async with response:
+                content = await response.read()
+    except (aiohttp.ClientError, OSError) as error:
+        raise UnavailableError(f"{url}: {type(error).__name__} {error}") from error
+    if response.status != 200:
+        raise UnavailableError(f"{url}: {content[:200]!r}")
+    return content
+
+
+def _encode_request(request: PeerRequest) -> list[memoryview]:
+    if isinstance(request, ContentRequest):
+        return encode_parts(request)
+    return [memoryview(msgspec.msgpack.encode(request))]
+
+
+async def _iterate_blocks(parts: Sequence[memoryview]) -> AsyncIterator[memoryview]:
+    for part in parts:
+        for start in range(0, len(part), BUFFER_SIZE):
+            yield part[start : start + BUFFER_SIZE]
