@@ -8,9 +8,9 @@ import time
 import numpy as np
 
 from rookfl.core.config import AdaptiveConfig
-from rookfl.core.optimizers.dispatch import compute_step
 from rookfl.simulator.model import create_model
 from rookfl.simulator.text.models import ARCHITECTURES
+from testkit.optimizer_steps import compute_step
 
 
 def measure_steps(config, model):

@@ -10,8 +10,8 @@ import itertools
 import numpy as np
 
 from rookfl.core.config import AdamConfig, AdaptiveConfig
-from rookfl.core.optimizers.dispatch import compute_step
 from rookfl.tensors import flatten_tensors, get_schema, split_vector
+from testkit.optimizer_steps import compute_step
 
 REPORTED_ROUNDS = (0, 1, 3, 10, 20, 30, 60, 200)
 INPUT_SIZE = 32

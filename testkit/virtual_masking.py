@@ -20,6 +20,7 @@ from rookfl.core.secure.parameters import (
 from rookfl.core.secure.slices import get_slice_index
 from rookfl.core.secure.tail import MAX_METRIC_FACTOR
 from rookfl.tensors import get_schema
+from testkit.flat_updates import encode_vector, flatten_update
 from testkit.masking import HolderKeys
 
 _HOLDERS = HolderKeys()
@@ -36,7 +37,7 @@ class VirtualMaskedSum(Accumulator):
         attempt = Attempt(parent.job_id, round_id, parent.version, parent.model_digest)
         keys = _HOLDERS.create_descriptor(attempt).attempt_keys
         self.descriptor = create_descriptor(self.parameters, attempt, keys)
-        self._base_vector = encoding.flatten_update(self.parameters, model)
+        self._base_vector = flatten_update(self.parameters, model)
         self._metric_factors = get_metric_factors(plan)
         self._control_span = encoding.find_control_span(self.parameters, model)
         self._tensor_spans = encoding.list_tensor_spans(self.parameters, model)
@@ -52,9 +53,7 @@ class VirtualMaskedSum(Accumulator):
         spans = self._control_span, self._tensor_spans
         try:
             arguments = self._base_vector, delta, slice_index, weight, metrics or {}
-            update = encoding.encode_vector(
-                parameters, *arguments, self._generator, metric_factor, *spans
-            )
+            update = encode_vector(parameters, *arguments, self._generator, metric_factor, *spans)
         except encoding.UnusableUpdateError as error:
             if error.cause is None:
                 return self.add_abort(key)

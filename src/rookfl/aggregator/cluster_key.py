@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-from collections import Counter
 
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
@@ -33,7 +32,7 @@ class ClusterKeyGuard:
             if not (view.is_connected and self.find_exclusion()):
                 continue
             snapshot = view.snapshot
-            if self._has_other_key(snapshot):
+            if key in snapshot.values:
                 if not view.has_classified_nodes:
                     continue
                 if dependent := self._find_dependent(snapshot):
@@ -42,13 +41,6 @@ class ClusterKeyGuard:
                     return
             with contextlib.suppress(UnavailableError):
                 await view.commit(snapshot.get_expected(key), {key: self._key_id})
-
-    def _has_other_key(self, snapshot: Snapshot) -> bool:
-        if records.CLUSTER_KEY_ID_KEY in snapshot.values:
-            return True
-        # Aggregators of release 0.5.0 report their keys only in heartbeats.
-        counts = Counter(filter(None, (h.cluster_key_id for h in snapshot.heartbeats.values())))
-        return any(count > counts[self._key_id or ""] for count in counts.values())
 
     def _find_dependent(self, snapshot: Snapshot) -> str | None:
         for job_id in (*snapshot.jobs, *snapshot.unreadable_jobs):

@@ -14,13 +14,14 @@ from rookfl.core.aggregation.tensor_scales import list_exact_indices
 from rookfl.core.masking.descriptor import WORD_BITS
 from rookfl.core.records.manifest import ExactValues
 from rookfl.core.records.outliers import OutlierLimits, OutlierRule
-from rookfl.core.secure.encoding import compute_max_body_norm, encode_update, flatten_update
+from rookfl.core.secure.encoding import compute_max_body_norm, encode_update
 from rookfl.core.secure.parameters import decode_parameters
 from rookfl.core.secure.slices import Segment
 from rookfl.core.secure.tail import count_tail_words, decode_limbs, split_tail
 from rookfl.protocol.secure import envelopes, masks
 from rookfl.protocol.secure.reports import parse_report
 from rookfl.tensors import encode_tensors
+from testkit.flat_updates import flatten_update
 from testkit.masking import ATTEMPT, HolderKeys, create_parameters
 from tests.integration.client.device_programs import read_output_lines
 from tests.programs import build_kotlin_client, require_program

@@ -140,21 +140,36 @@ def advance_learning_state(
 ) -> LearningState:
     """Return `state` after a published round with `entries`."""
     measured = list_measured_updates(config, entries, secure)
-    references, outliers = select_reference_updates(
-        config, state.outlier_limits, measured, outliers
-    )
-    limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
-    if limits and secure:
-        # The norms are anonymous, so if some have changed, any new app version may be the cause.
-        previous = state.outlier_limits if len(references) < len(measured) else None
-        app_versions = previous.app_versions if previous else list_app_versions(entries)
-        limits = structs.replace(limits, app_versions=app_versions)
     state = structs.replace(
-        state,
-        clip_norm=compute_next_clip_norm(plan, references),
-        control_clip_norm=advance_control_clip_norm(plan, references),
-        outlier_limits=limits,
+        advance_norm_limits(config, state, plan, entries, measured, outliers, bool(secure)),
         secure=advance_encoding(config, plan, measured),
         convergence=advance_convergence(config, state.convergence, evaluation or {}),
     )
     return round_weights.advance_weights(config, state, plan, [*entries], sketch_sums)
+
+
+def advance_norm_limits(
+    config: JobConfig,
+    state: LearningState,
+    plan: RoundPlan,
+    entries: Collection[UpdateEntry],
+    measured: Collection[UpdateEntry],
+    outliers: Collection[OutlierEntry],
+    are_norms_anonymous: bool,
+) -> LearningState:
+    """Return `state` with the next clip norms and outlier limits."""
+    references, outliers = select_reference_updates(
+        config, state.outlier_limits, measured, outliers
+    )
+    limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
+    if limits and are_norms_anonymous:
+        # If some norms have changed, any new app version may be the cause.
+        previous = state.outlier_limits if len(references) < len(measured) else None
+        app_versions = previous.app_versions if previous else list_app_versions(entries)
+        limits = structs.replace(limits, app_versions=app_versions)
+    return structs.replace(
+        state,
+        clip_norm=compute_next_clip_norm(plan, references),
+        control_clip_norm=advance_control_clip_norm(plan, references),
+        outlier_limits=limits,
+    )

@@ -1,7 +1,8 @@
 """Turns a secure round's masked sum into the sum that a plain round would have."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -52,18 +53,6 @@ class Unmasking(NamedTuple):
     mask_sums: MaskSums
 
 
-class UnmaskedWords(NamedTuple):
-    parameters: EncodingParameters
-    # Both are by slice: the sum of the bodies, and its RMS.
-    bodies: IntVector
-    deviations: list[float]
-    # The parts of the tails' sum. `totals` is from `statistics`.
-    statistics: list[int]
-    totals: TailTotals
-    limbs: IntVector
-    norm_word: int
-
-
 class DecodedSum(NamedTuple):
     # Both are weighted sums in the plan's fixed-point unit: of the deltas, and of their norms.
     total: NDArray[np.float64]
@@ -108,21 +97,13 @@ def decode_sum(
     masked_total: IntVector,
     entries: Collection[UpdateEntry],
     unmasking: Unmasking,
+    check_deviations: Callable[[Sequence[float]], None] | None = None,
+    can_remove_noise: bool = True,
 ) -> DecodedSum:
-    """`model` is the round's base. Raises `MaskingError`."""
-    words = unmask_words(config, plan, model, masked_total, entries, unmasking)
-    check_bounds(plan, entries, words)
-    return decode_words(config, plan, model, entries, unmasking, words, not config.privacy)
+    """`model` is the round's base. Raises `MaskingError`.
 
-
-def unmask_words(
-    config: JobConfig,
-    plan: RoundPlan,
-    model: Tensors,
-    masked_total: IntVector,
-    entries: Collection[UpdateEntry],
-    unmasking: Unmasking,
-) -> UnmaskedWords:
+    `check_deviations` replaces `check_bounds`, and gets the RMS of each slice's sum.
+    """
     schema = get_schema(model)
     descriptor, parameters = unmasking.descriptor, create_encoding_parameters(config, plan, schema)
     if descriptor != create_descriptor(parameters, descriptor.attempt, descriptor.attempt_keys):
@@ -137,19 +118,7 @@ def unmask_words(
     deviations = [_compute_deviation(body) for body in bodies]
     if not (is_tail_possible(totals, len(entries)) and 0 <= norm_word <= len(entries) * NORM_UNIT):
         raise MaskingError(f"{UNDECODABLE_SUM_REASON}: a device has sent invalid statistics")
-    return UnmaskedWords(parameters, bodies, deviations, tail.tolist(), totals, limbs, norm_word)
-
-
-def decode_words(
-    config: JobConfig,
-    plan: RoundPlan,
-    model: Tensors,
-    entries: Collection[UpdateEntry],
-    unmasking: Unmasking,
-    words: UnmaskedWords,
-    removes_noise: bool,
-) -> DecodedSum:
-    parameters, bodies, deviations, statistics, totals, limbs, norm_word = words
+    (check_deviations or partial(check_bounds, plan, entries))(deviations)
     total, factors = np.zeros(parameters.parameter_count), _compute_factors(parameters, entries)
     slice_sums = [unrotate_words(body, parameters.rotation_seed) for body in bodies]
     for index, values in enumerate(slice_sums):
@@ -161,12 +130,12 @@ def decode_words(
         total[:] = 0
     norm_unit = parameters.max_weight * plan.clip_norm * plan.unit_scale / TAIL_UNIT
     norm_total = totals.clipped_norm_total * norm_unit
-    if removes_noise:
+    if can_remove_noise and not config.privacy:
         noise_filter = NoiseFilter(plan, parameters, model, entries, norm_total)
         noise_filter.restore_zeros(config, total, factors)
         noise_filter.equalize_copies(total, slice_sums)
     signatures = dict(sorted(unmasking.signatures.items()))
-    listed_tail = suppress_small_metrics(statistics, config.min_metric_group_size)
+    listed_tail = suppress_small_metrics(tail.tolist(), config.min_metric_group_size)
     return DecodedSum(
         total,
         norm_total,
@@ -192,7 +161,9 @@ def _decode_mean_norm(parameters: EncodingParameters, norm_word: int, totals: Ta
     return limit * min(1.0, norm_word / NORM_UNIT / weight)
 
 
-def check_bounds(plan: RoundPlan, entries: Collection[UpdateEntry], words: UnmaskedWords) -> None:
+def check_bounds(
+    plan: RoundPlan, entries: Collection[UpdateEntry], deviations: Sequence[float]
+) -> None:
     """Raise `MaskingError` unless each slice is a possible sum of the listed, clipped updates."""
     assert plan.secure
     count = plan.secure.slice_count
@@ -204,7 +175,7 @@ def check_bounds(plan: RoundPlan, entries: Collection[UpdateEntry], words: Unmas
                 f"slice {index} has a weight of {item.weight:g}, with which its sum can overflow; "
                 "lower secure_aggregation.slice_count"
             )
-        if words.deviations[index] > _NORM_TOLERANCE * max_deviation + item.update_count:
+        if deviations[index] > _NORM_TOLERANCE * max_deviation + item.update_count:
             raise MaskingError(
                 f"{UNDECODABLE_SUM_REASON}: slice {index} exceeds the sum of its clipped updates, "
                 "so a device has sent invalid values"

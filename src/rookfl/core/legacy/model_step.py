@@ -16,7 +16,6 @@ from rookfl.core.legacy.tensor_roles import resolve_roles
 from rookfl.core.optimizer_interface import ServerOptimizer, Vector
 from rookfl.core.optimizers import dispatch
 from rookfl.core.optimizers.plugins import PluginOptimizer
-from rookfl.core.optimizers.whitened import scale_state
 from rookfl.core.records.manifest import Manifest
 from rookfl.core.settings.optimizer import (
     AdaptiveConfig,
@@ -89,22 +88,15 @@ def load_optimizer_state(
     is_same_kind = type(config.optimizer) is type(previous.optimizer)
     if get_rules(config).restarts_on_kind_change and not is_same_kind:
         return None
-    digest = parent.optimizer_digest
-    # Unlike `decode_tensors`, NumPy releases the GIL while it copies.
-    views = tensors.view_tensors(blobs[digest]) if digest else {}
-    state = {name: view.copy() for name, view in views.items()}
+    state = model_step.decode_state(parent, blobs)
     if not get_rules(config).has_tensor_roles or config == previous:
         return state if config.averaged_tensors == previous.averaged_tensors else None
-    clip_ratio = config.clip_norm / previous.clip_norm
-    if config.privacy and isinstance(config.optimizer, WhitenedConfig) and clip_ratio < 1:
-        # The noise is proportional to the clip norm. Its old powers would suppress later steps.
-        state = scale_state(state, clip_ratio)
     previous_roles = resolve_roles(
         previous, model, tensors.get_metadata(blobs[parent.model_digest])
     )
     previous_schema = get_optimized_schema(previous, model, previous_roles)
     return model_step.convert_state(
-        config, state, previous_schema, get_optimized_schema(config, model, roles)
+        config, previous, state, previous_schema, get_optimized_schema(config, model, roles)
     )
 
 

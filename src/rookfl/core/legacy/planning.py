@@ -6,14 +6,9 @@ from msgspec import UNSET, UnsetType, structs
 
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.convergence import advance_convergence
-from rookfl.core.aggregation.delta_parts import advance_control_clip_norm
 from rookfl.core.aggregation.metric_weights import plan_metric_factors
-from rookfl.core.aggregation.outliers import (
-    compute_outlier_limits,
-    list_app_versions,
-    select_reference_updates,
-)
-from rookfl.core.aggregation.planning import create_unweighted_plan
+from rookfl.core.aggregation.outliers import compute_outlier_limits
+from rookfl.core.aggregation.planning import advance_norm_limits, create_unweighted_plan
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.rules import get_initial_rules, get_rules
@@ -126,26 +121,14 @@ def advance_learning_state(
             state = format_2.advance_state(state, plan, entries)
     measured = list_measured_updates(config, entries, secure)
     if get_rules(config).isolates_changed_devices:
-        references, outliers = select_reference_updates(
-            config, state.outlier_limits, measured, outliers
-        )
-        limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
+        is_anonymous = bool(secure) and get_rules(config).lists_secure_app_versions
+        state = advance_norm_limits(config, state, plan, entries, measured, outliers, is_anonymous)
     else:
-        references = measured
         limits = compute_outlier_limits(config, None, measured, outliers, _FORMAT_3_NORM_RATIO)
         limits = limits and structs.replace(limits, app_versions=())
-    if limits and secure and get_rules(config).lists_secure_app_versions:
-        # The norms are anonymous, so if some have changed, any new app version may be the cause.
-        previous = state.outlier_limits if len(references) < len(measured) else None
-        app_versions = previous.app_versions if previous else list_app_versions(entries)
-        limits = structs.replace(limits, app_versions=app_versions)
-    state = structs.replace(
-        state,
-        clip_norm=compute_next_clip_norm(plan, references),
-        control_clip_norm=advance_control_clip_norm(plan, references),
-        outlier_limits=limits,
-        secure=advance_encoding(config, plan, measured, secure),
-    )
+        clip_norm = compute_next_clip_norm(plan, measured)
+        state = structs.replace(state, clip_norm=clip_norm, outlier_limits=limits)
+    state = structs.replace(state, secure=advance_encoding(config, plan, measured, secure))
     if get_rules(config).weighting == "reports":
         convergence = advance_convergence(config, state.convergence, evaluation or {})
         state = structs.replace(state, convergence=convergence)

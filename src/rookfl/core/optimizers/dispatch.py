@@ -3,7 +3,6 @@
 Only exactly rounded operations are used, so every machine derives the same step.
 """
 
-import math
 from collections.abc import Collection
 from dataclasses import dataclass
 
@@ -85,20 +84,6 @@ def create_optimizer(
             return AverageOptimizer(config)
         case PluginConfig():
             return PluginOptimizer(config)
-
-
-def compute_step(
-    config: OptimizerConfig,
-    state: Tensors,
-    model: Tensors,
-    mean_delta: Vector,
-    step_number: int,
-    effective_update_count: float = math.inf,
-    update_norm: float = 1.0,
-) -> tuple[Vector, Tensors]:
-    """Return the change to `model` and the next state. `StepInput` describes the arguments."""
-    inputs = StepInput(model, mean_delta, state, step_number, effective_update_count, update_norm)
-    return create_optimizer(config).compute_step(inputs)
 
 
 def compute_effective_update_count(weights: Collection[int], noise_power: float = 0.0) -> float:

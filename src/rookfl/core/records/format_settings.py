@@ -20,7 +20,6 @@ FORMAT_4_SETTINGS: Fields = {
     "serves_latest": True,
     "secure_aggregation": None,
 }
-FORMAT_4_OPTIMIZER_KINDS: tuple[str, ...] = ()
 
 _WHITENED_DEFAULTS: Fields = {
     "kind": "whitened",

@@ -66,7 +66,7 @@ class EncodedUpdate(NamedTuple):
 
 
 class TensorSpan(NamedTuple):
-    """A tensor in `flatten_update`'s vector."""
+    """A tensor in the flat vector."""
 
     stop: int
     is_scaled: bool
@@ -93,19 +93,19 @@ def encode_update(
     """
     parameters = decode_parameters(descriptor)
     weight = correction * min(example_count, parameters.max_example_count)
-    base_parts, parts = _list_parts(parameters, base), _list_parts(parameters, delta)
+    base_parts, parts = list_parts(parameters, base), list_parts(parameters, delta)
     spans = list_tensor_spans(parameters, base)
     options = metric_factor, find_control_span(parameters, delta), spans
     if can_clear_tensors:
         base.clear()
         delta.clear()
-    return _encode_parts(
+    return encode_parts(
         parameters, base_parts, parts, slice_index, weight, metrics, generator, *options
     )
 
 
 def find_control_span(parameters: EncodingParameters, tensors: Tensors) -> tuple[int, int] | None:
-    """Return the controls' range in `flatten_update`'s vector, or None if they count in the norm.
+    """Return the controls' range in the flat vector, or None if they count in the norm.
 
     Unscaled controls would not fit a clip norm that follows only the other tensors.
     """
@@ -120,7 +120,7 @@ def find_control_span(parameters: EncodingParameters, tensors: Tensors) -> tuple
 
 
 def list_tensor_spans(parameters: EncodingParameters, base: Tensors) -> list[TensorSpan]:
-    """Return one item for each part of `_list_parts`."""
+    """Return one item for each part of `list_parts`."""
     spans, stop, scales = [], 0, parameters.tensor_scales
     for name in sorted(base.keys() - set(parameters.frozen_tensors)):
         if (tensor := base[name]).size:
@@ -131,13 +131,8 @@ def list_tensor_spans(parameters: EncodingParameters, base: Tensors) -> list[Ten
     return spans
 
 
-def flatten_update(parameters: EncodingParameters, tensors: Tensors) -> FloatVector:
-    """Return a delta or a base model as one vector, with the round's tensor rules applied."""
-    return np.concatenate(_list_parts(parameters, tensors))
-
-
-def _list_parts(parameters: EncodingParameters, tensors: Tensors) -> list[FloatVector]:
-    """Return consecutive parts of `flatten_update`'s vector, as views if possible."""
+def list_parts(parameters: EncodingParameters, tensors: Tensors) -> list[FloatVector]:
+    """Return the tensors in the flat vector's order, scaled, and as views if possible."""
     scales = parameters.tensor_scales
     parts = [
         tensors[name] * np.float32(scales[name]) if name in scales else tensors[name]
@@ -146,27 +141,7 @@ def _list_parts(parameters: EncodingParameters, tensors: Tensors) -> list[FloatV
     return [np.asarray(part, np.float32).ravel() for part in parts if part.size]
 
 
-def encode_vector(
-    parameters: EncodingParameters,
-    base: FloatVector,
-    delta: FloatVector,
-    slice_index: int,
-    weight: int,
-    metrics: Mapping[str, float],
-    generator: np.random.Generator,
-    metric_factor: int = MAX_METRIC_FACTOR,
-    control_span: tuple[int, int] | None = None,
-    spans: Sequence[TensorSpan] = (),
-) -> EncodedUpdate:
-    """`base` and `delta` are from `flatten_update`. Without `spans`, they are one float tensor."""
-    spans = spans or [TensorSpan(delta.size, False, math.inf)]
-    stops = [span.stop for span in spans[:-1]]
-    base_parts, delta_parts = (np.split(vector, stops) for vector in (base, delta))
-    arguments = slice_index, weight, metrics, generator, metric_factor, control_span, spans
-    return _encode_parts(parameters, base_parts, delta_parts, *arguments)
-
-
-def _encode_parts(
+def encode_parts(
     parameters: EncodingParameters,
     base: list[FloatVector],
     delta: list[FloatVector],

@@ -62,29 +62,33 @@ def load_optimizer_state(
     config: JobConfig, parent: Manifest, blobs: Mapping[str, bytes], model: Tensors, roles: Roles
 ) -> Tensors | None:
     """Return None if the optimizer would misread the parent's state, and so starts afresh."""
-    previous, digest = parent.config, parent.optimizer_digest
+    previous = parent.config
     if not dispatch.is_state_compatible(config.optimizer, previous.optimizer):
         return None
-    # Unlike `decode_tensors`, NumPy releases the GIL while it copies.
-    views = tensors.view_tensors(blobs[digest]) if digest else {}
-    state = {name: view.copy() for name, view in views.items()}
+    state = decode_state(parent, blobs)
     if config == previous:
         return state
-    clip_ratio = config.clip_norm / previous.clip_norm
-    if config.privacy and isinstance(config.optimizer, WhitenedConfig) and clip_ratio < 1:
-        # The noise is proportional to the clip norm. Its old powers would suppress later steps.
-        state = scale_state(state, clip_ratio)
     previous_roles = resolve_roles(
         previous, model, tensors.get_metadata(blobs[parent.model_digest])
     )
     schemas = (get_trained_schema(model, item) for item in (previous_roles, roles))
-    return convert_state(config, state, *schemas)
+    return convert_state(config, previous, state, *schemas)
+
+
+def decode_state(parent: Manifest, blobs: Mapping[str, bytes]) -> Tensors:
+    # Unlike `decode_tensors`, NumPy releases the GIL while it copies.
+    views = tensors.view_tensors(blobs[digest]) if (digest := parent.optimizer_digest) else {}
+    return {name: view.copy() for name, view in views.items()}
 
 
 def convert_state(
-    config: JobConfig, state: Tensors, previous_schema: Schema, schema: Schema
+    config: JobConfig, previous: JobConfig, state: Tensors, previous_schema: Schema, schema: Schema
 ) -> Tensors | None:
     """Return the optimizer's state for `schema`, or None if the optimizer must start afresh."""
+    clip_ratio = config.clip_norm / previous.clip_norm
+    if config.privacy and isinstance(config.optimizer, WhitenedConfig) and clip_ratio < 1:
+        # The noise is proportional to the clip norm. Its old powers would suppress later steps.
+        state = scale_state(state, clip_ratio)
     if schema == previous_schema:
         return state
     if not (schema and schema.keys() < previous_schema.keys()):

@@ -12,11 +12,11 @@ from rookfl.core.aggregation.precision import (
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.rounds.blocking import JobBlockedError
-from rookfl.core.secure.encoding import flatten_update
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import get_schema
+from testkit.flat_updates import flatten_update
 from testkit.virtual_masking import VirtualMaskedSum
 
 STRATUM = "en/0"

@@ -5,13 +5,14 @@ import pytest
 
 from rookfl.core.config import AdaptiveConfig, JobConfig
 from rookfl.core.optimizer_interface import StepInput
-from rookfl.core.optimizers.dispatch import compute_step, create_optimizer
+from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.core.records.evaluation import MetricSummary
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.versions.publication import create_initial_version, derive_rollback
 from rookfl.core.versions.verification import verify_version
 from testkit.formats import downgrade_config
+from testkit.optimizer_steps import compute_step
 from tests.unit.core.builders import publish_updates
 from tests.unit.core.optimizers.bigram_job import (
     BEST_ACCURACY,

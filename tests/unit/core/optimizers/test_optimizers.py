@@ -7,11 +7,8 @@ from hypothesis import strategies as st
 
 from rookfl.core.config import AdamConfig, JobConfig, PluginConfig, YogiConfig
 from rookfl.core.optimizer_interface import StepInput
-from rookfl.core.optimizers.dispatch import (
-    compute_effective_update_count,
-    compute_step,
-    is_state_compatible,
-)
+from rookfl.core.optimizers.dispatch import compute_effective_update_count, is_state_compatible
+from testkit.optimizer_steps import compute_step
 from testkit.reference.optimizers import compute_reference_step
 
 

@@ -5,12 +5,12 @@ import json
 import numpy as np
 import pytest
 
-from rookfl.core.optimizers.dispatch import compute_step
 from rookfl.core.optimizers.plugins import MAX_STATE_SIZE
 from rookfl.core.settings.optimizer import AdaptiveConfig
 from rookfl.storage.blobs import MAX_BLOB_SIZE
 from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError
 from rookfl.tensors.model_import import MAX_TENSOR_COUNT, MAX_TOTAL_NAME_SIZE, check_limits
+from testkit.optimizer_steps import compute_step
 
 MAX_SAFETENSORS_HEADER_SIZE = 10**8
 

@@ -26,6 +26,7 @@ from rookfl.core.versions import publication
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import estimate_transfer_sizes
 from rookfl.protocol.job_config import convert_job_config
+from testkit.flat_updates import encode_vector
 from testkit.masking import create_parameters
 from testkit.virtual_masking import VirtualMaskedSum
 
@@ -297,11 +298,7 @@ def test_private_scale_ignores_the_data_and_bounds_each_contribution():
     base, bound = job.vector, encoding.compute_max_body_norm(parameters)
     for delta in job.draw_deltas(1e6):
         arguments = base, delta, 1, parameters.max_weight, {}, job.generator
-        assert (
-            0.99 * bound
-            < np.linalg.norm(encoding.encode_vector(parameters, *arguments).body)
-            <= bound
-        )
+        assert 0.99 * bound < np.linalg.norm(encode_vector(parameters, *arguments).body) <= bound
 
 
 def measure_private_step(slice_count, initial_format_version):
@@ -364,7 +361,7 @@ def test_unequal_weights_do_not_isolate_a_device(monkeypatch):
 
     def compute_correlation():
         bodies = [
-            encoding.encode_vector(parameters, 0 * delta, delta, 0, weight, {}, generator).body
+            encode_vector(parameters, 0 * delta, delta, 0, weight, {}, generator).body
             for delta, weight in zip(deltas, weights, strict=True)
         ]
         words = sum(bodies).astype(np.int16).astype(np.int64)
@@ -384,7 +381,7 @@ def test_crafted_weights_do_not_isolate_a_device_in_the_exact_sum(monkeypatch):
 
     def compute_correlation():
         tails = [
-            encoding.encode_vector(parameters, base, delta, 0, weight, {}, generator).tail
+            encode_vector(parameters, base, delta, 0, weight, {}, generator).tail
             for delta, weight in zip(deltas, weights, strict=True)
         ]
         total = decode_limbs(sum(tails)[-2 * 4096 :]) * 2**31 * 128
@@ -394,6 +391,6 @@ def test_crafted_weights_do_not_isolate_a_device_in_the_exact_sum(monkeypatch):
     assert abs(compute_correlation()) < 0.06
     heavier = structs.replace(parameters, max_weight=2**33)
     with pytest.raises(MaskingError, match="max_weight"):
-        encoding.encode_vector(heavier, base, deltas[0], 0, 1, {}, generator)
+        encode_vector(heavier, base, deltas[0], 0, 1, {}, generator)
     monkeypatch.setattr(encoding, "_DITHER_FRACTION", 0)
     assert compute_correlation() > 0.999

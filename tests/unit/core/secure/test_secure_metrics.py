@@ -7,10 +7,10 @@ import pytest
 
 from rookfl.coordinator.dashboard.series import summarize_version
 from rookfl.core.aggregation.planning import create_plan
-from rookfl.core.secure.encoding import encode_vector
 from rookfl.core.secure.tail import TAIL_UNIT, split_tail
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
+from testkit.flat_updates import encode_vector
 from testkit.masking import create_parameters
 from testkit.virtual_masking import VirtualMaskedSum
 from tests.unit.core.aggregation.in_process_job import SECURE, InProcessJob
