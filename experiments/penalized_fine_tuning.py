@@ -66,6 +66,9 @@ SPARSE_CROSS_TASK = partial(CrossTask, unused_share=0.78)
 CASES = {
     "adam-20": (WordTask, Devices(20, 1e-3, 4, is_adam=True), 80),
     "adam-200": (WordTask, Devices(200, 1e-3, 4, is_adam=True), 80),
+    "long-adam-200": (WordTask, Devices(200, 1e-3, 4, is_adam=True), 240),
+    "slow-adam-200": (WordTask, Devices(200, 1e-4, 4, is_adam=True), 80),
+    "fast-adam-100": (WordTask, Devices(100, 5e-3, 8, is_adam=True), 80),
     "adam-l1-200": (WordTask, Devices(200, 1e-3, 4, is_adam=True, l1=1e-5), 80),
     "slow-adam-l1-20": (WordTask, Devices(20, 1e-4, 4, is_adam=True, l1=1e-5), 80),
     "slow-adam-l1-200": (WordTask, Devices(200, 1e-4, 4, is_adam=True, l1=1e-5), 80),

@@ -46,6 +46,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [measured-step-bounds](measured-step-bounds.md): A step exceeds the devices' own only where it was measured to be too short
 - [device-penalties](device-penalties.md): One fit for every penalty on the devices
 - [penalized-fine-tuning](penalized-fine-tuning.md): Fine-tuning with a penalty on the devices, against the devices' own objective
+- [biased-deltas](biased-deltas.md): A tensor whose deltas never stop predicting a gain keeps its step bound
 - [declared-ties](declared-ties.md): A private job declares its ties
 - [private-averaging](private-averaging.md): A private job at the full rate publishes an average of its iterates
 - [preconditioner-choice](preconditioner-choice.md): Shampoo, SOAP, Muon and averaging
@@ -178,9 +179,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
-- [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): The default optimizer amplifies the bias of devices that train with Adam
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
-- [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 
@@ -188,8 +187,10 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
+- [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
+- [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 

@@ -40,7 +40,7 @@ The word model starts at 48.7 / 75.7, and the table at 75.5 / 77.8. A case's nam
 
 ## Conclusions
 
-1. **Adam on the devices is an [open bug](bugs/local-adam-bias-is-amplified.md).** With L1, every server optimizer ends 15 to 38 points below centralized training. The reported gap to format 5 did not reproduce: format 6 trailed by 3 points at round 10, and ended ahead.
+1. **Adam on the devices is a [limit](bugs/local-adam-bias-is-amplified.md),** whose regression [a later rule](biased-deltas.md) removed. With L1, every server optimizer ends 15 to 38 points below centralized training. The reported gap to format 5 did not reproduce: format 6 trailed by 3 points at round 10, and ended ahead.
    Wrong guess: that the penalty causes the regression. The case that regressed, `adam-200`, has none.
 2. **The table follows its objective.** At 3,000 updates it ends within 0.2 points of format 5 and of centralized training. With the strong penalty its objective is below format 5's at rounds 40, 80, 160 and 320.
    But its accuracy dips 3 points below the start on the way. That belongs to the [amplified penalty of scattered values](bugs/scattered-unused-values-are-amplified.md):

@@ -1,6 +1,6 @@
 # The default optimizer amplifies the penalty of unused values that no fit recognizes
 
-Status: open
+Status: limit
 
 The [fit of the devices' penalty](../device-penalties.md) misses unused values that are scattered through a wide matrix, and those of a vector or narrow table that has few:
 under 8 always, and up to about 15% sometimes. They shrink by up to 10 × √(update count) times their penalty, as in format 5.
@@ -14,14 +14,15 @@ A tester (a model) measured the harm on a pretrained logistic regression with a 
 | 3,000 | 1.2e-5 | 32 to 34% | 0.2 |
 | 3,000 | 4e-5 | 69 to 88% | 3 to 21 (format 5: 4 to 12) |
 
-In the last row the penalty of a large weight exceeds the typical gradient, so [even that bound is lifted](scattered-unused-values-are-erased.md).
+In the last row the penalty of a large weight exceeds the typical gradient, which [lifted even that bound](scattered-unused-values-are-erased.md). [It no longer does](../biased-deltas.md#scattered-unused-values): a similar table now loses 1 point, and 3 in format 5.
 Few unused values of a vector changed by up to 26% in 100 rounds, which cost no accuracy. Unused embeddings, input features and output classes fill whole slices, and are not affected.
 
 Centralized training with the same penalty [loses 23 points](../penalized-fine-tuning.md) on such features, so the amplification only reaches that result early.
-With a penalty of 4e-4 per round and 20 updates, the accuracy on the *used* features also dips, from 75.5 to 72.4 at round 80 (format 5: 77.1). Both have 78.5 at round 320.
+
+**Limit.** Such a value keeps the step bound, as `docs/optimizers.md` says.
 
 **What was tried.** Every delta of a value without evidence of data was applied unamplified. Unused values then moved by exactly their penalty, except in the last row, and four small networks lost 0 to 2.4 points.
 But a trained value with a small, steady gradient toward 0 then stalls, also without any penalty: `test_lasting_rise_of_the_reported_loss_does_not_stall_training` kept an error of 0.24 (limit 0.15).
 Sums alone cannot tell the two apart. The variance of a value's deltas between devices could, but needs a second sum.
 
-**Tests,** in `tests/unit/core/optimizers/test_device_penalties.py`: `test_scattered_unused_values_move_by_their_penalty` shows it, and `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` the bound.
+**Tests,** in `tests/unit/core/optimizers/test_device_penalties.py`: `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` and `test_penalty_above_the_typical_gradient_keeps_the_step_bound`.

@@ -10,7 +10,7 @@ def estimate_penalty(delta, values, shape, upload_encoding, count, grid_error):
     if not delta.size:
         return delta
     if delta.size < 8 * max(shape, default=1):
-        return _fit_narrow_tensor(delta, values, grid_error)
+        return fit_common_penalty(delta, values, grid_error)
     penalty, best_shares, candidates = np.zeros(delta.size), np.zeros(delta.size), []
     tensor_rms, max_amount = np.mean(values**2) ** 0.5, 2 * np.mean(delta**2) ** 0.5
     for rows in _list_slices(shape):
@@ -82,7 +82,7 @@ def _evaluate_penalty(changes, weights, amounts, factors, min_magnitude):
     return np.where(is_certain, -amounts * np.sign(weights), uncertain) - factors * weights
 
 
-def _fit_narrow_tensor(delta, values, grid_error):
+def fit_common_penalty(delta, values, grid_error):
     sample = np.arange(0, delta.size, 1 + 2 * (delta.size // 4096))
     sample = sample[delta[sample] * values[sample] != 0]
     if not sample.size:

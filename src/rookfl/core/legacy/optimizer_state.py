@@ -40,5 +40,5 @@ def convert_optimizer_state(
         if gain is not None and (is_untrained or gain[3:].any()):
             # A tensor that had no bounds is trusted, and its slices need no growth.
             growth = np.full(sum(tensor.shape or (1,)), math.inf)
-            state[key] = np.hstack([gain[:3], 1, 0, growth], dtype=np.float32)
+            state[key] = np.hstack([gain[:3], 1, np.zeros(4), growth], dtype=np.float32)
     return state

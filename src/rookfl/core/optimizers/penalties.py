@@ -45,7 +45,7 @@ _MAX_GROWING_SHARE = 0.3
 _MAX_FLIPPED_SHARE = 0.02
 # A value near 0 can exceed the fitted amount by this fraction.
 _AMOUNT_TOLERANCE = 0.1
-# The values that share a narrow tensor's penalty are searched within each of these in turn.
+# The values that share a tensor's penalty are searched within each of these in turn.
 _CLUSTER_TOLERANCES = (0.02, 0.1, 0.3)
 # A cluster must exceed the density of the values within this factor of it.
 _NEIGHBORHOOD = 3.0
@@ -61,7 +61,7 @@ def estimate_penalty(
 ) -> Array:
     """Return the part of a tensor's `delta`, the mean of `count` updates, that is a penalty."""
     if is_narrow(delta.shape):
-        penalty = _fit_common_penalty(delta.ravel(), parameters.ravel(), grid_error)
+        penalty = fit_common_penalty(delta.ravel(), parameters.ravel(), grid_error)
         return penalty.reshape(delta.shape)
     layouts = _list_layouts(delta.shape)
     penalty, best_shares, statistics = np.zeros(delta.shape), np.zeros(delta.shape), []
@@ -210,7 +210,7 @@ def _compute_penalty(
 
 
 @numba.njit(nogil=True, cache=True)
-def _fit_common_penalty(delta: Array, values: Array, grid_error: float) -> Array:
+def fit_common_penalty(delta: Array, values: Array, grid_error: float) -> Array:
     """Return the one penalty that many values' deltas match, for those values."""
     penalty, stride = np.zeros(len(delta)), 1 + 2 * (len(delta) // (2 * _MAX_SAMPLE_SIZE))
     changes, sample = delta[::stride].copy(), values[::stride].copy()

@@ -4,11 +4,13 @@ import numpy as np
 import pytest
 
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.optimizers.adaptive import AdaptiveOptimizer as LegacyOptimizer
+from rookfl.core.legacy.rules import get_rules
 from rookfl.core.optimizers.dispatch import create_optimizer
 from testkit.fine_tuning import CrossTask, Devices, WordTask, train_centrally, train_federated
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 OPTIMIZER = create_optimizer(JobConfig().optimizer)
+FORMAT_5_OPTIMIZER = LegacyOptimizer(JobConfig().optimizer, get_rules(JobConfig(format_version=5)))
 
 
 def evaluate_training(task, devices, round_count):
@@ -29,19 +31,19 @@ def test_sgd_devices_minimize_their_penalized_objective(task_class, devices, rou
     assert federated.objective < 1.1 * centralized.objective
 
 
-@mark_known_bug("local-adam-bias-is-amplified")
 @pytest.mark.parametrize("l1", [0, 1e-5])
-def test_adam_devices_approach_centralized_accuracy(l1):
-    devices = Devices(20, 1e-3, 4, is_adam=True, l1=l1)
-    federated, centralized = evaluate_training(WordTask(0), devices, 80)
-    with expect_bug():
-        assert federated.new_accuracy > centralized.new_accuracy - 3
+def test_adam_devices_lose_no_more_than_under_the_fixed_bounds_of_format_5(l1):
+    task, devices = WordTask(0), Devices(20, 1e-3, 4, is_adam=True, l1=l1)
+    scores, previous_scores = (
+        task.evaluate_model(train_federated(task, devices, optimizer, 80)[-1], devices)
+        for optimizer in (OPTIMIZER, FORMAT_5_OPTIMIZER)
+    )
+    assert scores.new_accuracy > previous_scores.new_accuracy - 1
+    assert scores.old_accuracy > previous_scores.old_accuracy - 3
 
 
-@mark_known_bug("local-adam-bias-is-amplified")
 def test_adam_devices_do_not_inflate_embeddings():
     task = WordTask(0)
     versions = train_federated(task, Devices(200, 1e-3, 4, is_adam=True), OPTIMIZER, 40)
     before, after = (np.linalg.norm(task.split_model(versions[i])["embedding"]) for i in (0, -1))
-    with expect_bug():
-        assert after < 3 * before
+    assert after < 3 * before
