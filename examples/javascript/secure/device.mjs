@@ -89,6 +89,7 @@ export class SecureDevice {
       return null;
     }
     checkSafety(!assignment.evaluated_models?.length, "secure aggregation has no evaluations");
+    checkSafety(!secure.is_summed, "the device is in an earlier sum of the same model");
     const { attempt, slice_count: sliceCount } = secure.descriptor;
     checkSafety(
       attempt.job_id === assignment.job_id &&

@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from rookfl.client import Outcome, TrainingResult
 from rookfl.core.settings.privacy import PrivacyConfig
@@ -35,13 +36,16 @@ def job(cluster, transport):
     return Job(cluster, transport)
 
 
-async def run_round(job):
-    """Return the result of each device's SDK, and the ended round."""
+async def run_round(job, reads_is_summed=True):
+    """Return the result of each device's SDK, and the ended round. Installed apps lack the flag."""
 
     def train(model, settings):
         return TrainingResult({name: x + 1 for name, x in model.items()}, 8)
 
     devices = await job.open_round()
+    for device in [] if reads_is_summed else devices:
+        secure = structs.replace(device.assignment.secure, is_summed=False)
+        device.assignment = structs.replace(device.assignment, secure=secure)
     results = await asyncio.gather(
         *(device.client.complete_assignment(device.assignment, train) for device in devices)
     )
@@ -54,6 +58,13 @@ async def test_equal_list_cannot_isolate_the_device_whose_data_changed(job):
     await job.operator.roll_back_job(job.job_id, 0)
 
     results, ended = await run_round(job)
+
+    assert {result.outcome for result in results} == {Outcome.DECLINED}
+    assert "in an earlier sum of the same model" in results[0].error.message
+    assert ended.update_count == 0
+    await wait_for_blocked_reason(job, BLOCKED_REASON)
+
+    results, ended = await run_round(job, reads_is_summed=False)
 
     assert {result.outcome for result in results} == {Outcome.REFUSED}
     assert "in an earlier sum of the same model" in results[0].error.message
@@ -177,15 +188,33 @@ async def test_device_of_an_earlier_sum_does_not_train(job, privacy):
     fleet = job.devices
     for sum_count in range(3):
         summed, job.devices = fleet[: 3 * sum_count], fleet[3 * sum_count :]
-        # The selection needs all 9 candidates.
-        waits = [asyncio.create_task(device.join_round()) for device in summed]
-        await job.open_round()
-        assert all(wait.cancel() for wait in waits)
+        await asyncio.gather(job.open_round(), *(device.join_round() for device in summed))
+        for device in summed:
+            result = await device.client.complete_assignment(device.assignment, pytest.fail)
+            assert result.outcome is Outcome.DECLINED
+            assert "in an earlier sum of the same model" in result.error.message
         receipts = await job.report_updates(*create_updates(3))
-        assert (await job.wait_for_round_end())[1].invited_count == len(job.devices)
+        await job.wait_for_round_end()
         assert await job.get_update_ids(2 * sum_count + 1) == list_update_ids(receipts)
         # The second rollback restores the version of the first.
         await job.operator.roll_back_job(job.job_id, 2 * sum_count)
+
+
+async def test_device_of_an_earlier_sum_displaces_no_other(job):
+    await job.create(create_secure_config(6, 3, max_cohort_size=6), MODEL)
+    await publish_round(job, 1)
+    await job.operator.pause_job(job.job_id)
+    await job.operator.roll_back_job(job.job_id, 0)
+    summed = job.devices
+    job.replace_devices()
+    await job.operator.resume_job(job.job_id)
+    waits = [asyncio.create_task(device.join_round()) for device in summed]
+
+    devices = await job.open_round()
+
+    assert all(wait.cancel() for wait in waits)
+    assert not any(device.assignment.secure.is_summed for device in devices)
+    await publish_round(job, 3, is_open=True)
 
 
 async def test_rollback_cancels_the_cohort_that_was_invited_ahead(job):

@@ -239,7 +239,7 @@ class CheckInService:
                 job_key = self._caches.get_job_key(job)
                 seconds = self.pacer.get_finished_delay(job, job_key, device_id)
                 raise JobFinishedError(f"job {job.job_id!r} starts no more rounds", seconds)
-            case Action.HOLD_CANDIDATE if not self._earlier_sums.is_loaded(job):
+            case Action.HOLD_CANDIDATE | Action.ASSIGN if not self._earlier_sums.is_loaded(job):
                 await self._earlier_sums.load_sums(job)
                 return progress
             case Action.HOLD_CANDIDATE:
@@ -288,9 +288,13 @@ class CheckInService:
         is_awaited = entry.next_evaluation and self._router.has_routes(entry.job_id, request)
         if is_awaited or has_counted_slot(job, device):
             retry = RetryWindow(0.0, 0.0)
+        is_summed = self._earlier_sums.has_device(job, target.device_id)
         assignment = await self._replies.create_assignment(
             job, device.membership, request, retry, transaction_count
         )
+        if is_summed and assignment and assignment.secure:
+            secure = structs.replace(assignment.secure, is_summed=True)
+            assignment = structs.replace(assignment, secure=secure)
         if assignment is None or device.membership.round.evaluation_id:
             return assignment
         return Pending() if self._is_rerouted(target) else assignment

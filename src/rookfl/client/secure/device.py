@@ -90,6 +90,8 @@ class SecureDevice:
         assigned = assignment.job_id, assignment.round_id, model.version, model.digest
         if assignment.evaluated_models:
             raise MaskingError("a job with secure aggregation has no evaluation rounds")
+        if secure.is_summed:
+            raise MaskingError("the device is in an earlier sum of the same model")
         if signed != assigned:
             raise MaskingError("the descriptor's job, round or base differs from the assignment's")
         if secure.slice_index >= (count := secure.descriptor.slice_count):

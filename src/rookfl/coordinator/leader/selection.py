@@ -26,7 +26,7 @@ from rookfl.core.rounds.routed_evaluations import (
     MAX_RETURN_SECONDS,
     are_devices_pending,
 )
-from rookfl.core.rounds.secure_rounds import omit_summed_candidates
+from rookfl.core.rounds.secure_rounds import rank_summed_last
 from rookfl.core.rounds.shortage_timer import ShortageTimer
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
@@ -89,7 +89,8 @@ class CohortSelector:
             self._quorum_timer = QuorumTimer(stored_seconds, return_seconds, now)
         wait_seconds = self._quorum_timer.observe_candidates(config, count, now)
         reached_at = self._quorum_timer.reached_at
-        reason = opening.find_candidate_shortage(config, job.cohort_size, count, reached_at, now)
+        full_count = _get_full_count(job, candidates)
+        reason = opening.find_candidate_shortage(config, full_count, count, reached_at, now)
         if reason and wait_seconds != stored_seconds:
             selecting = structs.replace(selecting, quorum_wait_seconds=wait_seconds)
             await self._writer.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
@@ -97,7 +98,6 @@ class CohortSelector:
         if reason:
             await self.report_wait(snapshot, job, selecting, reason)
             return None
-        candidates = omit_summed_candidates(job, candidates)
         return await self._create_compared_cohort(snapshot, job, candidates)
 
     async def invite_ahead(self, snapshot: Snapshot, job: Job) -> float:
@@ -112,9 +112,7 @@ class CohortSelector:
             return delay_seconds
         if not (job.next_evaluation and find_evaluation_failure(snapshot, job)):
             candidates = await self._gather_candidates(snapshot, job, selecting)
-            if job.retrained_version:
-                candidates = {key: item for key, item in candidates.items() if not item.is_summed}
-            if len(candidates) < job.cohort_size:
+            if len(candidates) < _get_full_count(job, candidates):
                 return math.inf
             if job.next_evaluation:
                 sharing_jobs, return_time = await self._collector.gather_deferred_devices(
@@ -254,7 +252,13 @@ def _get_selection_end(job: Job, selecting: Round) -> float:
     return opening.get_opening_time(job.config, selecting, job.ended_rounds, job.blocked_reason)
 
 
+def _get_full_count(job: Job, candidates: Mapping[bytes, Candidate]) -> int:
+    """Return the number of candidates with which the cohort has no vacancy."""
+    return job.cohort_size + sum(candidate.is_summed for candidate in candidates.values())
+
+
 def _create_cohort(job: Job, candidates: Mapping[bytes, Candidate]) -> Cohort:
+    candidates = rank_summed_last(candidates, job.cohort_size)
     strata = {pseudonym: candidate.stratum for pseudonym, candidate in candidates.items()}
     prefetchers = {pseudonym for pseudonym, item in candidates.items() if item.can_prefetch}
     cohort = select_cohort(strata, job.cohort_size, prefetchers)

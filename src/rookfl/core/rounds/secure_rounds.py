@@ -57,26 +57,12 @@ def _is_base_inherited(job: Job) -> bool:
     return is_first_attempt or bool(job.base_counts and job.base_counts.is_inherited)
 
 
-def omit_summed_candidates(job: Job, candidates: dict[bytes, Candidate]) -> dict[bytes, Candidate]:
-    """Return the candidates for the next cohort, without those of an earlier sum of its base.
+def rank_summed_last(candidates: Mapping[bytes, Candidate], count: int) -> dict[bytes, Candidate]:
+    """Return `count` candidates. Those of an earlier sum of the base only fill vacancies.
 
-    If the others are fewer than the quorum, or an attempt on the base has lacked it, the omitted
-    ones fill the cohort. Their refusals are the evidence for `find_exhausted_base`.
+    Their assignments make them decline at once, which is the evidence for `find_exhausted_base`.
     """
-    if not job.retrained_version:
-        return candidates
-    others = {key: item for key, item in candidates.items() if not item.is_summed}
-    has_lacked_quorum = any(
-        item.base_version == job.retrained_version
-        and item.sealed_at
-        and item.update_count < job.config.quorum
-        for item in job.ended_rounds
-    )
-    if len(others) >= job.config.quorum and not has_lacked_quorum:
-        return others
-    vacancy_count = max(0, job.cohort_size - len(others))
-    summed_keys = sorted(candidates.keys() - others.keys())[:vacancy_count]
-    return others | {key: candidates[key] for key in summed_keys}
+    return dict(sorted(candidates.items(), key=lambda item: (item[1].is_summed, item[0]))[:count])
 
 
 def find_slice_shortage(planned: PlannedRound, heads: Sequence[ShardHead]) -> str | None:

@@ -43,6 +43,8 @@ class SecureAssignment(Struct, frozen=True):
     correction: Annotated[int, Meta(ge=1, le=2**32)]
     # If the plan has `has_metric_factors`: the metrics' weight, in 4,096ths of the report's.
     metric_factor: int = 4096
+    # The device is in an earlier sum of this model, so the key holders would refuse its report.
+    is_summed: bool = False
 
 
 class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):

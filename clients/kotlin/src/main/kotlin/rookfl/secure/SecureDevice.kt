@@ -48,6 +48,9 @@ class SecureDevice(private val directory: File, holderKeys: List<Collection<Stri
         checkSafety(assignment.getObjects("evaluated_models").isEmpty()) {
             "job \"$jobId\" uses secure aggregation, which has no evaluations"
         }
+        checkSafety(!secure.optBoolean("is_summed")) {
+            "the device is in an earlier sum of the same model"
+        }
         val isSameAttempt =
             descriptor.jobId == jobId &&
                 descriptor.roundId == assignment.getLong("round_id") &&
