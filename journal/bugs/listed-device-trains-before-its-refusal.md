@@ -44,5 +44,27 @@ The operator rolled back four times in 61 s, three times to a model that already
 Its history shows that 157 of the 210 phones were in those sums. That attempt had 21 of the other 53, and the leader filled it with 79 summed phones, so it could not succeed.
 All 53 would hardly have reached the quorum either, and the test replaces a phone only after a refusal. A fix must make that refusal immediate, instead of costing a round. Seed 4402 with `scripts/key_holders.toml` passed beside it.
 
-The tests are `test_device_of_an_earlier_sum_does_not_train` and `tests/unit/core/rounds/test_summed_candidates.py`. The first used to have a fleet without other devices, which remains,
-and `test_equal_list_cannot_isolate_the_device_whose_data_changed` covers that.
+**Second fix: one rule, and a refusal in the assignment.** Such a candidate ranks last, does not count toward a full cohort, and otherwise fills vacancies. Its assignment has `is_summed`,
+on which the Python, Kotlin and JavaScript clients abort before they download. That replaces the three conditions above. Installed apps ignore the field, and key holders still refuse their reports.
+In a fleet with fewer other devices than a cohort, more installed apps therefore train in vain than before.
+
+| Option | Result |
+|---|---|
+| Refuse at check-in, and never invite | The least code, and right for installed apps too. Not built: the fault test replaces a phone only after a refused upload, so its job would wait forever. |
+| Close a round once aborts make its quorum unreachable | Not built. It would have saved about 9 of 15 s, but it cuts off the counts from which the next cohort's size and `blocked` follow. |
+| A short round of only such devices | Not built. It serves only the test's way to replace phones. |
+
+The command above, once before and twice after that change, on six cores that other programs shared:
+
+| Code | Load average | Gaps that fail P18 | Attempts that lacked their quorum with such phones |
+|---|---|---|---|
+| Before | 60 | 43.3 s and 59.2 s | 1, with 66 of 100 members |
+| After | 93 | 58.0 s | 1, the run's last: 51 of 106 members, and only 33 uploads had an answer by its deadline |
+| After | 45 to 66 | 65.0 s | 0. The cohorts had 8 to 28 of them. |
+
+**P18 still fails.** In the last run, three rollbacks within 25 s cancelled 25 s of attempts, which are excused. The other 40 s, against a limit of 35, were one round that ran to its deadline
+and four selections of 2.7 to 8.6 s, two of them under a fault of the leader. Pace steering had sent the spare phones away for 12 s, and the members of each cancelled round were still busy.
+A run on idle cores has not been made. The test's phones ignore `is_summed`, so a fleet that has no quorum without them still loses a round.
+
+The tests are `test_device_of_an_earlier_sum_does_not_train`, `test_device_of_an_earlier_sum_displaces_no_other` and `test_summed_candidates.py`.
+`test_equal_list_cannot_isolate_the_device_whose_data_changed` also covers an app that ignores the field.
