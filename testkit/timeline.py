@@ -116,6 +116,7 @@ class VirtualPhone:
             phone.examples_per_second * phone.training_estimate_ratio,
             round_example_count(phone.example_count) if reports_example_count else None,
             follows_plan=True,
+            interruption_rate=behavior.interruption_rate if reports_example_count else None,
         )
 
     def run_catch_up(self, size):

@@ -76,6 +76,14 @@ class DeviceClient(BlockingClient):
         self._client.profile = profile
 
     @property
+    def interruption_rate(self) -> float | None:
+        return self._client.interruption_rate
+
+    @interruption_rate.setter
+    def interruption_rate(self, rate: float | None) -> None:
+        self._client.interruption_rate = rate
+
+    @property
     def highest_version(self) -> int:
         return self._client.highest_version
 

@@ -12,6 +12,7 @@ import msgspec
 
 from rookfl.client.prefetch import PrefetchState
 from rookfl.client.training_profile import TrainingProfile
+from rookfl.core.devices.readiness import MAX_IDLE_PERIOD_COUNT, compute_interruption_rate
 from rookfl.protocol.device import Assignment
 from rookfl.system.durable_files import replace_file
 from rookfl.tensors import compute_digest
@@ -20,8 +21,6 @@ DAY_SECONDS = 86_400
 
 _STATE_FILE = "state.msgpack"
 _LOCK_POLL_SECONDS = 0.05
-# The interruption rate is that of this many calls.
-_MIN_CALL_COUNT, _MAX_CALL_COUNT = 4, 16
 
 # By process ID and lock file. A forked child inherits this dictionary, but no record lock.
 _lock_owners: dict[tuple[int, Path], object] = {}
@@ -72,13 +71,12 @@ class StoredState(msgspec.Struct):
 
     @property
     def interruption_rate(self) -> float | None:
-        count = len(self.interruptions)
-        return sum(self.interruptions) / count if count >= _MIN_CALL_COUNT else None
+        return compute_interruption_rate(self.interruptions)
 
     @contextlib.contextmanager
     def record_call(self) -> Iterator[None]:
         """The call counts as interrupted until it returns or raises an `Exception`."""
-        self.interruptions = [*self.interruptions, True][-_MAX_CALL_COUNT:]
+        self.interruptions = [*self.interruptions, True][-MAX_IDLE_PERIOD_COUNT:]
         try:
             yield
         except Exception:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from msgspec import Struct, structs
 
+from rookfl.core.devices.readiness import MAX_IDLE_PERIOD_COUNT, compute_interruption_rate
 from rookfl.simulator.language import Categorical, Examples, Language
 from rookfl.simulator.scenario import (
     MAX_EXAMPLE_COUNT,
@@ -27,6 +28,9 @@ _LINK_CLASS_BOUNDS_MBIT_PER_SECOND = (2, 5, 12)
 _MEASURED_QUALITY_SIGMA = 0.5
 # With no ceiling, the worst-connected dialects would send no update that weights could scale up.
 _DROPOUT_PROBABILITY_CEILING = 0.9
+# The rest of an earlier period's interruption probability is uniform noise. This is an assumption
+# (journal/interruption-rates.md).
+_INTERRUPTION_DROPOUT_SHARE = 0.7
 _BYTES_PER_MBIT = 125_000
 _SECONDS_PER_DAY = 86_400
 
@@ -88,6 +92,8 @@ class Behavior(Struct, frozen=True):
     loses_reply: bool
     duplicates_upload: bool
     uploads_late: bool
+    # What the phone has counted in its earlier idle periods.
+    interruption_rate: float | None = None
 
     def get_dropout_fraction(self, phase: DropoutPhase | EarlyPhase) -> float | None:
         if self.dropout and phase in (self.dropout.phase, self.dropout.early_phase):
@@ -192,6 +198,7 @@ class Population:
             loses_reply=draw_fault(group.faults.lost_reply),
             duplicates_upload=draw_fault(group.faults.duplicate_upload),
             uploads_late=draw_fault(group.faults.late_upload),
+            interruption_rate=_draw_interruption_rate(phone, random),
         )
 
     def get_availability(self, phone: Phone, simulated_seconds: float) -> float:
@@ -211,6 +218,14 @@ class Population:
 def _draw_early_phase(config: DropoutConfig, random: Random) -> EarlyPhase | None:
     bounds = [config.prefetch_fraction, config.prefetch_fraction + config.waiting_fraction]
     return (EarlyPhase.PREFETCH, EarlyPhase.WAITING, None)[bisect(bounds, random.random())]
+
+
+def _draw_interruption_rate(phone: Phone, random: Random) -> float | None:
+    """Simulate the phone's earlier idle periods, which are independent of this round's dropout."""
+    probability = _INTERRUPTION_DROPOUT_SHARE * phone.dropout_probability
+    probability += (1 - _INTERRUPTION_DROPOUT_SHARE) * random.random()
+    period_count = random.randint(0, MAX_IDLE_PERIOD_COUNT)
+    return compute_interruption_rate([random.random() < probability for _ in range(period_count)])
 
 
 def _compute_value(distribution: Distribution, quality: float, normal_deviate: float) -> float:

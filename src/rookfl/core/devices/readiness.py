@@ -1,10 +1,20 @@
 """What an invited device tells the server about itself before its round opens."""
 
+from collections.abc import Sequence
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
 Speed = Annotated[float, Meta(ge=1e-3, le=1e12)]
+
+# An interruption rate covers this many recent idle periods.
+_MIN_IDLE_PERIOD_COUNT, MAX_IDLE_PERIOD_COUNT = 4, 16
+
+
+def compute_interruption_rate(interruptions: Sequence[bool]) -> float | None:
+    """`interruptions` has, per recent idle period, whether it was cut short."""
+    count = len(interruptions)
+    return sum(interruptions) / count if count >= _MIN_IDLE_PERIOD_COUNT else None
 
 
 class ReadyReport(Struct, frozen=True, omit_defaults=True):

@@ -149,6 +149,7 @@ class Participation:
             example_count=phone.example_count,
             examples_per_second=speed if follows_plan else None,
         )
+        client.interruption_rate = self._behavior.interruption_rate
         client.other_jobs.profiles = dict.fromkeys(client.other_jobs.functions, client.profile)
 
     async def prepare_round(self, invitation: Invitation) -> None:
