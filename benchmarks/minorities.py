@@ -27,7 +27,7 @@ MAX_GAP_POINTS = 3.0
 
 _NORTH, _SOUTH = "en-US", "en-GB"
 _NORTH_DIALECTS, _SOUTH_DIALECTS = (2, 3, 4, 5, 6), (7, 8, 9, 10, 11)
-_SLOW_TIERS, _MIXED_TIERS, _FAST_TIERS = (0.9, 0.1, 0), (0.2, 0.45, 0.35), (0, 0.1, 0.9)
+_SLOW_TIERS, _MIXED_TIERS, _FAST_TIERS = (0.7, 0.3, 0), (0.2, 0.45, 0.35), (0, 0.3, 0.7)
 _LIGHT_TEXT = Distribution(120, 0.7, min=8, max=2000)
 _HEAVY_TEXT = Distribution(2520, 0.7, min=80, max=20_000)
 

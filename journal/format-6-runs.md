@@ -11,7 +11,22 @@ Format 6 is commit 53a68a4d, or 74cea65b for 24 cases of seed 8821 that start at
 | 8821, on which the optimizer was tuned | +0.08 | None of 65. The worst is `slow-text-3-residual`, with -0.48. | `pretrained-3-transformer` +2.88, `heavy-typists-2-transformer` +1.22 |
 | 6173, untouched | +0.05 | **`converged-0-bigram`, -0.73** | `time-zones-1-transformer` +1.95, `scale-4-residual` +1.83, `mixed-writers-1-lstm` +0.56 |
 
-That case starts at 54.48, and ends at 54.32 instead of 55.05. Its run on 0.5.0 was stopped after 200 s, so whether it trails that release too is unknown.
+### `converged-0-bigram`
+
+That case starts at 54.48, which is centralized training on the pooled text. We suspected the new step bounds, and were wrong. The cause is [the weight quorum's](weight-quorum.md) higher cap.
+
+| Code | Versions 31 to 40 | Versions 171 to 180 | Weighted steps of the two slowest dialects, which hold 48% of the text |
+|---|---|---|---|
+| 0.5.0 | 55.03 | 55.02 | |
+| d4def0b | 55.06 | 55.05 | |
+| 53a68a4d | | 54.32 | |
+| 219e93de, whose cap rises at most twofold | 54.41 | **54.68** | 51% |
+| The same with interruption rates; and with other cohorts | 54.39; 54.83 | 54.67; 54.70 | 51%; 50% |
+| 219e93de with the optimizer of format 5 | 54.47 | | 51% |
+| 219e93de without the higher cap | 55.06 | | 40% |
+
+The lower cap gave the slow dialects less than their text. That bias happened to score 0.6 points above the pooled optimum on the balanced test set, and correct weights return toward the optimum.
+The case is now within 0.5 points of both releases, and above its start, so no rule was changed.
 
 ## The fault test
 

@@ -54,4 +54,18 @@ It was `_LATE_AVERAGE_FRACTION = 0.95` in `core/optimizers/adaptive.py`, with th
 ## Cost
 
 More cells double the plan, and a `device_class` has 32 bits, [which the largest cohort needs](bugs/interruption-rates-overflow-the-plan.md). A persistent call writes its state once more in Python, and twice in Kotlin.
-A fleet that reports no rate has the weights of format 5. The simulator's phones report none, and some of the fault test's do.
+A fleet that reports no rate has the weights of format 5. Some of the fault test's phones report one.
+
+## The simulator's phones
+
+They now report as [above](#what-a-simulated-phone-knew), on a cluster and on the virtual clock. The earlier periods are drawn after everything else, so no other behaviour of a phone changed.
+The population of the tables above then has mean and worst gaps of 1.16, 2.17; 0.75, 1.27; and 1.14, 2.09.
+
+`python -m benchmarks.minorities` rebuilds it, and [the few heavy writers](weight-quorum.md), from the generality benchmark's parts. Seeds 1 to 3, versions 71 to 80:
+
+| Population | Mean and worst gap, by seed | With `--omit-interruption-rate` |
+|---|---|---|
+| `overlapping-speeds` | 1.04, 1.28; 1.61, 1.81; 0.56, 0.74 | 1.43, 1.61; 1.82, 1.94; 0.77, 0.83 |
+| `few-heavy-writers` | 2.07, 2.56; 1.60, 1.89; 2.21, 2.45 | Not run |
+
+Its language has no near ties, so it shows the gain but not the miss of 4 points. With a tenth of each group in the middle tier instead of 30%, the mean gaps were 0.77, 0.96 and 0.46 against 0.88, 1.36 and 0.68.

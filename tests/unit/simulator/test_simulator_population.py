@@ -178,3 +178,16 @@ def test_stale_link_classes_and_locale_variants_change_only_the_declarations():
     assert np.corrcoef(qualities, [phone.link_class for phone in original])[0, 1] > 0.8
     assert abs(np.corrcoef(qualities, [phone.link_class for phone in changed])[0, 1]) < 0.05
     assert np.mean([phone.locale == "en-IE" for phone in changed]) == pytest.approx(0.25, abs=0.02)
+
+
+def test_interruption_rate_is_a_noisy_estimate_that_omits_the_current_round(phones):
+    behaviors = [POPULATION.draw_behavior(phone, 1) for phone in phones]
+    rows = [
+        (behavior.interruption_rate, phone.dropout_probability, bool(behavior.dropout))
+        for phone, behavior in zip(phones, behaviors, strict=True)
+        if behavior.interruption_rate is not None
+    ]
+    rates, probabilities, dropouts = np.array(rows).T
+    assert len(rows) / len(phones) == pytest.approx(13 / 17, abs=0.02)
+    assert 0.5 < np.corrcoef(rates, probabilities)[0, 1] < 0.85
+    assert abs(np.corrcoef(rates, dropouts - probabilities)[0, 1]) < 0.03
