@@ -4,14 +4,16 @@
 
 Simulated phones check in over TLS, each on its own connections. Those that are invited move the
 8 MB model over paced links in the default encodings. Their deltas are synthetic. The last line is
-JSON, with means per round.
+JSON, with means per round: `arrival_` fields while the fleet arrives, and the others afterwards.
+`server_cpu_seconds` is the sum of all roles. If `valid` is false, the simulator was saturated.
 
 The 800,000 phones take five minutes to arrive. `--small-fleet` has an eighth of them, with the
-same rates of arrival and turnover.
+same rates of arrival and turnover. d4def0b.patch adds these fields to that commit.
 """
 
 import asyncio
 import json
+import statistics
 import subprocess
 import sys
 import time
@@ -41,6 +43,7 @@ from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
 from testkit.clusters import create_operator, start_cluster
 from testkit.job_configs import ROUND_TIMEOUT_SECONDS
+from testkit.load.load_meter import LoadMeter
 from testkit.load.server_meter import ServerMeter
 
 _JOB_ID = "model"
@@ -72,54 +75,81 @@ def read_totals(meter, simulation):
     return totals
 
 
+def summarize_versions(samples, rounds, versions):
+    """Return the means per version. `samples[v]` has the totals when version `v` appeared."""
+    attempts = [round_ for round_ in rounds.values() if round_.base_version + 1 in versions]
+    # The operator `-` would drop the counters that did not grow.
+    totals = samples[versions[-1]].copy()
+    totals.subtract(samples[versions.start - 1])
+    totals["invited_count"] = sum(round_.invited_count for round_ in attempts)
+    totals["update_count"] = sum(round_.update_count for round_ in attempts)
+    cpu_seconds = [(samples[v] - samples[v - 1])["server_cpu_seconds"] for v in versions]
+    failed_share = totals["failed_check_in_count"] / totals["check_in_count"]
+    return {key: round(value / len(versions), 2) for key, value in totals.items()} | {
+        "median_server_cpu_seconds": round(statistics.median(cpu_seconds), 2),
+        "connections_per_invitation": round(
+            totals["connection_count"] / totals["invited_count"], 2
+        ),
+        "failed_check_in_percent": round(100 * failed_share, 3),
+        "abandoned_count": sum(round_.phase is not Phase.PUBLISHED for round_ in attempts),
+    }
+
+
+def summarize_arrival(samples, rounds, versions):
+    """The fields are null if the fleet arrived during the warm-up."""
+    summary = summarize_versions(samples, rounds, versions) if versions else {}
+    keys = ("round_seconds", "connections_per_invitation", "failed_check_in_percent")
+    return {
+        "arrival": summary,
+        "arrival_cpu_seconds": summary.get("server_cpu_seconds"),
+    } | {f"arrival_{key}": summary.get(key) for key in keys}
+
+
 async def measure_rounds(cluster, config, model, scenario, process_count, round_count):
-    """Measure the first `round_count` rounds that start after every phone has checked in."""
+    """Measure the rounds while the phones arrive, and the first `round_count` that start later."""
     target = Target(cluster.device_urls, _JOB_ID, cluster.device_key, cluster.ca_file)
     simulation, meter = Simulation(scenario, target, process_count), ServerMeter(cluster)
+    load_meter = LoadMeter(simulation.get_process_ids)
     async with HttpTransport(cluster.ca_file) as transport:
         operator = create_operator(cluster, transport)
         await operator.create_job(_JOB_ID, config, model)
-        samples, rounds, versions = [], {}, None
+        samples, rounds, versions = [read_totals(meter, simulation)], {}, None
         ramp_end_time = time.monotonic() + scenario.ramp_up_seconds
         async with asyncio.TaskGroup() as tasks:
             background = [
                 tasks.create_task(item) for item in (simulation.run(), meter.sample_memory())
             ]
-            while not versions or len(samples) < versions[-1]:
-                version = len(samples) + 1
+            while not versions or len(samples) < versions.stop:
+                version = len(samples)
                 await operator.wait_for_version(_JOB_ID, version, ROUND_TIMEOUT_SECONDS)
                 samples.append(read_totals(meter, simulation))
                 ended_rounds = (await operator.get_job(_JOB_ID)).ended_rounds
                 rounds |= {round_.round_id: round_ for round_ in ended_rounds}
+                if version == _WARMUP_COUNT:
+                    background.append(tasks.create_task(load_meter.sample_utilization()))
                 if not versions and version >= _WARMUP_COUNT and time.monotonic() > ramp_end_time:
                     versions = range(version + 1, version + 1 + round_count)
-                if version > 1:
-                    row = {
-                        key: round(value, 1) for key, value in (samples[-1] - samples[-2]).items()
-                    }
-                    print(json.dumps({"version": version} | row), flush=True)
+                row = {key: round(value, 1) for key, value in (samples[-1] - samples[-2]).items()}
+                print(json.dumps({"version": version} | row), flush=True)
             for task in background:
                 task.cancel()
+        peak_sizes = meter.get_peak_memory_by_role()
         await operator.stop_job(_JOB_ID)
         blob_cache = {}
         results = [
             await operator.verify_version(_JOB_ID, version, blob_cache)
             for version in range(1, versions.stop)
         ]
-    attempts = [round_ for round_ in rounds.values() if round_.base_version + 1 in versions]
-    # The operator `-` would drop the counters that did not grow.
-    totals = samples[-1].copy()
-    totals.subtract(samples[versions.start - 2])
-    totals["invited_count"] = sum(round_.invited_count for round_ in attempts)
-    totals["update_count"] = sum(round_.update_count for round_ in attempts)
-    return {key: round(value / len(versions), 2) for key, value in totals.items()} | {
-        "connections_per_invitation": round(
-            totals["connection_count"] / totals["invited_count"], 2
-        ),
-        "abandoned_count": sum(round_.phase is not Phase.PUBLISHED for round_ in attempts),
-        "peak_memory_bytes": meter.peak_memory_bytes,
-        "verified": all(result.is_rederived for result in results),
-    }
+    # The round during which the last phone arrives is in neither range.
+    arrival_versions = range(_WARMUP_COUNT + 1, versions.start - 1)
+    return (
+        summarize_arrival(samples, rounds, arrival_versions)
+        | summarize_versions(samples, rounds, versions)
+        | {f"{role}_memory_bytes": size for role, size in peak_sizes.items()}
+        | {"peak_memory_bytes": meter.peak_memory_bytes}
+        | load_meter.summarize_load()
+        | {"verified": all(result.is_rederived for result in results)}
+    )
 
 
 def measure_slow_node():

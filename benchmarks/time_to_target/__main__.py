@@ -32,6 +32,7 @@ from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
 from testkit.clusters import CORES, create_operator, start_cluster
+from testkit.load.load_meter import LoadMeter
 
 _SAMPLE_SECONDS = 0.5
 # The TLS handshakes of the fleet's ramp-up saturate the event loops of 8 aggregators.
@@ -51,20 +52,24 @@ async def measure_job(cluster, config, scenario, process_count, max_version):
     token_key = cluster.enrollment_key if config.secure_aggregation else cluster.device_key
     target = Target(cluster.device_urls, JOB_ID, token_key, cluster.ca_file)
     simulation, samples = Simulation(scenario, target, process_count), []
+    load_meter = LoadMeter(simulation.get_process_ids)
     async with HttpTransport(cluster.ca_file) as transport:
         operator = create_operator(cluster, transport)
         await operator.create_job(JOB_ID, config, model)
         start_time = time.time()
         async with asyncio.TaskGroup() as tasks:
-            phones = tasks.create_task(simulation.run())
-            sampler = tasks.create_task(sample_phone_bytes(simulation, start_time, samples))
+            background = [
+                tasks.create_task(simulation.run()),
+                tasks.create_task(sample_phone_bytes(simulation, start_time, samples)),
+                tasks.create_task(load_meter.sample_utilization()),
+            ]
             rows = await measurement.follow_job(operator, "small", start_time, max_version)
-            phones.cancel()
-            sampler.cancel()
+            for task in background:
+                task.cancel()
         is_verified = await measurement.verify_versions(operator, rows)
     counters = simulation.get_counters()
     print(msgspec.json.encode(counters).decode())
-    summary = measurement.summarize_rows(rows, "small")
+    summary = measurement.summarize_rows(rows, "small") | load_meter.summarize_load()
     summary["dropout_percent"] = measurement.compute_dropout_percent(counters)
     phone_bytes = None
     if seconds := summary["seconds_to_target"]:

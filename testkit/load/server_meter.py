@@ -19,16 +19,14 @@ def _read_size(path: str, field: str) -> int:
 
 
 class ServerMeter:
-    """The CPU time and memory of every node and etcd member."""
+    """The CPU time and memory of every node, with its etcd member and its other children."""
 
     def __init__(self, cluster: LocalCluster) -> None:
-        # A coordinator's only child process is its etcd member.
         self._roles: dict[psutil.Process, str] = {}
         for name, process_id in cluster.get_process_ids().items():
-            node = psutil.Process(process_id)
-            self._roles |= {node: cluster.get_role(name)} | dict.fromkeys(
-                node.children(True), "etcd"
-            )
+            node, role = psutil.Process(process_id), cluster.get_role(name)
+            for process in (node, *node.children(True)):
+                self._roles[process] = "etcd" if process.name().startswith("etcd") else role
         self.processes = list(self._roles)
         self.peak_memory_bytes = 0
         self._cpu_seconds: dict[int, float] = {}
@@ -53,6 +51,14 @@ class ServerMeter:
                 path = f"/proc/{process.pid}/status"
                 total += _read_size(path, "RssAnon") + _read_size(path, "RssFile")
         return total
+
+    def get_peak_memory_by_role(self) -> dict[str, int]:
+        """Return the highest resident size that any one process of each role has had."""
+        sizes = dict.fromkeys(self._roles.values(), 0)
+        for process, role in self._roles.items():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                sizes[role] = max(sizes[role], _read_size(f"/proc/{process.pid}/status", "VmHWM"))
+        return sizes
 
     async def sample_memory(self) -> None:
         while True:

@@ -141,6 +141,11 @@ def test_production_rounds_are_verified_and_exceed_their_floor(run_benchmark):
 
     assert 0 < summary["floor_cpu_seconds"] < summary["server_cpu_seconds"]
     assert summary["connections_per_invitation"] > 0
+    role_seconds = [
+        summary[f"{role}_cpu_seconds"] for role in ("aggregator", "coordinator", "etcd")
+    ]
+    assert min(role_seconds) > 0
+    assert 10**7 < summary["aggregator_memory_bytes"] < summary["peak_memory_bytes"]
 
 
 def test_storm_is_answered_during_a_round(run_benchmark):
