@@ -15,9 +15,9 @@ from tests.state_machine.schedule import create_job
 from tests.state_machine.virtual_loop import VirtualLoop
 
 
-def run_scenario(check_cluster, timeout_seconds=600):
+def run_scenario(check_cluster, timeout_seconds=600, aggregator_count=3):
     async def run_cluster():
-        environment = Environment(rng, coordinator_count=3, aggregator_count=3, anomaly_rate=0)
+        environment = Environment(rng, 3, aggregator_count, anomaly_rate=0)
         for host in environment.hosts.values():
             environment.start_host(host)
         try:

@@ -195,7 +195,9 @@ class Observer:
         )
 
 
-def run_schedule(seed, has_operator=False, job_configs=None, device_count=DEVICE_COUNT):
+def run_schedule(
+    seed, has_operator=False, job_configs=None, device_count=DEVICE_COUNT, aggregator_counts=(3, 4)
+):
     """Return the first job's observer, after a schedule that kept every invariant.
 
     `job_configs` is by job ID. No coordinator can store a new blob of `BLOCKED_JOB_ID` until
@@ -207,16 +209,18 @@ def run_schedule(seed, has_operator=False, job_configs=None, device_count=DEVICE
         asyncio.Runner(loop_factory=lambda: VirtualLoop(rng)) as runner,
     ):
         return runner.run(
-            _run_cluster(rng, has_operator, job_configs or {JOB_ID: CONFIG}, device_count)
+            _run_cluster(
+                rng, has_operator, job_configs or {JOB_ID: CONFIG}, device_count, aggregator_counts
+            )
         )
 
 
-async def _run_cluster(rng, has_operator, job_configs, device_count):
+async def _run_cluster(rng, has_operator, job_configs, device_count, aggregator_counts):
     is_tolerable = rng.random() < 0.5
     environment = Environment(
         rng,
         coordinator_count=rng.choice([3, 3, 5]),
-        aggregator_count=rng.choice([3, 4]),
+        aggregator_count=rng.choice(aggregator_counts),
         anomaly_rate=0 if is_tolerable else rng.choice([0.003, 0.02]),
     )
     observers = [Observer(environment, History(job_id)) for job_id in job_configs]

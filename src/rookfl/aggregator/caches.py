@@ -133,10 +133,11 @@ class JobCaches:
     def _update_cache(self, job_id: str, before: Job | None, job: Job | None) -> None:
         if before and job:
             self._get_cache(job_id).evict_old_data(before, job)
-        if job and job.live_rounds:
+        is_assigned = self._view.snapshot.is_assigned(job_id, self._view.node)
+        if job and job.live_rounds and is_assigned:
             if job_id not in self._job_caches:
                 self._job_caches[job_id] = _Cache(self._artifacts)
-        elif not (job and job.is_running) and job_id in self._job_caches:
+        elif not (job and job.is_running and is_assigned) and job_id in self._job_caches:
             self._job_caches.pop(job_id).clear()
 
 

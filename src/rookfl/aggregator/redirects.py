@@ -1,4 +1,4 @@
-"""Sends the devices of a set-aside or overloaded aggregator to another one."""
+"""Sends the devices of an unassigned, set-aside or overloaded aggregator to another one."""
 
 import asyncio
 import itertools
@@ -24,12 +24,13 @@ class DeviceRedirector:
     def _is_set_aside(self) -> bool:
         return self._view.node.instance in self._view.snapshot.set_aside_instances
 
-    def check_placement(self, job_id: str, device_id: str) -> None:
-        limit = self._view.snapshot.device_limits.get(self._view.node.instance, 1.0)
-        if limit < 1.0 or self._is_set_aside:
-            rank = compute_device_rank(device_id)
-            if rank >= limit or self._is_set_aside:
-                self._redirect_request(job_id, rank, CHECK_IN_PATH.format(job_id=job_id))
+    def check_placement(self, entry_id: str, job_id: str, device_id: str) -> None:
+        """`job_id` is the job to which the check-in at `entry_id` is routed."""
+        snapshot, node = self._view.snapshot, self._view.node
+        is_excluded = self._is_set_aside or not snapshot.is_assigned(job_id, node)
+        limit = 0.0 if is_excluded else snapshot.get_device_limits(job_id).get(node.instance, 1.0)
+        if limit < 1.0 and (rank := compute_device_rank(device_id)) >= limit:
+            self._redirect_request(job_id, rank, CHECK_IN_PATH.format(job_id=entry_id))
 
     def check_download(self, job_id: str, device_id: str, path: str) -> None:
         if self._is_set_aside:
@@ -52,8 +53,13 @@ class DeviceRedirector:
 
     def _redirect_request(self, job_id: str, rank: float, path: str) -> None:
         snapshot = self._view.snapshot
-        limits, aggregators = snapshot.device_limits, snapshot.get_job_aggregators(job_id)
+        limits, aggregators = (
+            snapshot.get_device_limits(job_id),
+            snapshot.get_job_aggregators(job_id),
+        )
         if targets := [node for key, node in aggregators.items() if rank < limits.get(key, 0.0)]:
             url = targets[next(self._counter) % len(targets)].url + path
-            message = f"{self._view.node.name} has less capacity than the aggregator at `url`"
+            message = (
+                f"{self._view.node.name} has less capacity for this job than the node at `url`"
+            )
             raise RetryableError(ErrorCode.WRONG_NODE, message, url)

@@ -143,6 +143,8 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     # The least of its rows that a device on a slow link uploads. 1 turns sampling off.
     min_row_fraction: Literal["auto"] | Annotated[float, Meta(ge=1 / 64, le=1)] = "auto"
 
+    # A weight, by which jobs share the devices and the cores when those are short.
+    priority: Annotated[int, Meta(ge=1, le=100)] = 10
     max_shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 16
     checkpoint_replica_count: Annotated[int, Meta(ge=1, le=4)] = 1
     verifiable_version_count: PositiveInt = 100

@@ -82,7 +82,7 @@ class CheckInService:
         target = await self.find_target(job_id, device_id, request)
         if not target.route and (rejection := self._find_rejection(target)):
             return rejection
-        self.redirector.check_placement(job_id, device_id)
+        self.redirector.check_placement(job_id, target.job_id, device_id)
         with self.hold_limit:
             return await self.wait_for_reply(target)
 

@@ -83,7 +83,7 @@ class MultiJobService:
                 others = [x for x in others if not (x.is_excluded and x.job.config.is_steered)]
             if chosen is None:
                 return Rejection(min(map(self._get_retry_window, others), key=_get_min_seconds))
-            self._check_ins.redirector.check_placement(job_id, device_id)
+            self._check_ins.redirector.check_placement(job_id, chosen.job.job_id, device_id)
             try:
                 reply = await self._check_ins.wait_for_reply(chosen.target)
             except RefusalError:

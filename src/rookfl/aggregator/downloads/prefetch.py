@@ -68,10 +68,16 @@ class ModelPrefetcher:
         # A set-aside node serves no member, and a model would fill its slow link for seconds.
         if self._view.node.instance in self._view.snapshot.set_aside_instances:
             return
-        if before and job and job.next_round_id and job.latest.version > before.latest.version:
+        if before and job and job.next_round_id and self._needs_new_model(before, job):
             self._task_group.create_task(self._load_model(job))
         if job and job.invited_rounds and not (before and before.live_rounds == job.live_rounds):
             self._task_group.create_task(self._load_cohorts(job_id))
+
+    def _needs_new_model(self, before: Job, job: Job) -> bool:
+        node = self._view.node
+        was_assigned = node.name in (before.aggregator_names or [node.name])
+        is_new = job.latest.version > before.latest.version or not was_assigned
+        return is_new and self._view.snapshot.is_assigned(job.job_id, node)
 
     async def _load_cohorts(self, job_id: str) -> None:
         with isolate_errors(f"prefetching job {job_id}"), contextlib.suppress(UnavailableError):

@@ -58,9 +58,10 @@ class CheckpointStore:
         return content or await fetch_content(self._transport, holders, GetCheckpoint(digest))
 
     def get_replica_targets(self, head: ShardHead) -> list[Node]:
-        """Return one of the job's aggregators per other failure domain: ready, holders first."""
+        """Return one aggregator per other failure domain: ready, the job's, holders first."""
         snapshot, own_domain = self._view.snapshot, self._view.node.failure_domain
-        nodes = list(snapshot.get_job_assignment(head.job_id).aggregators.values())
+        assigned = snapshot.get_job_assignment(head.job_id).aggregators
+        nodes = list(assigned.values())
         sizes = Counter(node.failure_domain for node in nodes)
         ranks = get_domain_ranks(nodes)
         own_rank = ranks.get(self._view.node.instance, 0)
@@ -68,6 +69,8 @@ class CheckpointStore:
         nodes.sort(key=lambda node: (node.failure_domain < own_domain, node.failure_domain))
         nodes.sort(key=lambda node: (own_rank - ranks[node.instance]) % sizes[node.failure_domain])
         nodes.sort(key=lambda n: (n.instance not in head.holders, ranks[n.instance] != own_rank))
+        # A replica needs none of the job's files, so it does not wait for a new assignment.
+        nodes += [node for key, node in snapshot.live_aggregators.items() if key not in assigned]
         nodes.sort(key=lambda node: node.instance in snapshot.set_aside_instances)
         nodes.sort(key=lambda node: not snapshot.heartbeats[node.name].is_ready)
         targets: dict[str, Node] = {}

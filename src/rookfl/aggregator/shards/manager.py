@@ -108,15 +108,15 @@ class ShardManager:
                         return
                     await view.events.changed.wait()
 
-    def _get_ready_peers(self, snapshot: Snapshot, job_id: str) -> set[str]:
+    def _get_ready_peers(self, snapshot: Snapshot) -> set[str]:
         """A snapshot from before the loss of etcd still shows this node as ready."""
-        return snapshot.get_ready_aggregators(job_id).keys() - {self._view.node.instance}
+        return snapshot.get_ready_nodes("aggregator").keys() - {self._view.node.instance}
 
     def _is_needed(self, snapshot: Snapshot) -> bool:
         """Return whether this node has a shard or a checkpoint that another node could take."""
         instance = self._view.node.instance
         return any(
-            self._get_ready_peers(snapshot, head.job_id)
+            self._get_ready_peers(snapshot)
             for heads in snapshot.shard_heads.values()
             for head in heads
             if head.owner == instance or (head.digest is not None and instance in head.holders)
@@ -125,7 +125,7 @@ class ShardManager:
     def _has_only_copy(self, snapshot: Snapshot) -> bool:
         """Return whether this node has a committed checkpoint that no other ready node has."""
         return any(
-            self._get_ready_peers(snapshot, head.job_id).isdisjoint(head.holders)
+            self._get_ready_peers(snapshot).isdisjoint(head.holders)
             for head in self._list_held_checkpoints(snapshot)
         )
 

@@ -59,8 +59,7 @@ class SealedCheckpointReplicator:
         self, snapshot: Snapshot, head: ShardHead, instances: Collection[str]
     ) -> tuple[list[Node], int]:
         """Return one of `instances` per failure domain without a copy, and how many need one."""
-        aggregators = snapshot.get_job_assignment(head.job_id).aggregators
-        nodes = [*self._checkpoints.get_replica_targets(head), *aggregators.values()]
+        nodes = [*self._checkpoints.get_replica_targets(head), *snapshot.live_aggregators.values()]
         nodes = [node for node in nodes if node.instance in instances]
         domains = {node.failure_domain for node in nodes if node.instance in head.holders}
         targets: dict[str, Node] = {}

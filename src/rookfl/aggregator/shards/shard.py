@@ -259,7 +259,7 @@ class Shard:
 
     def _has_leaving_replica(self) -> bool:
         """Return whether a holder takes no more work, and a ready node could replace it."""
-        ready_instances = self._view.snapshot.get_ready_aggregators(self.head.job_id).keys()
+        ready_instances = self._view.snapshot.get_ready_nodes("aggregator").keys()
         replicas = set(self.head.holders) - {self._view.node.instance}
         if self.head.digest is None or replicas <= ready_instances:
             return False

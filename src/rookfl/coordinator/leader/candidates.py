@@ -22,6 +22,7 @@ from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.selection import (
     GetCandidates,
     GetDeferredDevices,
+    GetFleetRanks,
     GetFleetSample,
     ListSampledJobs,
 )
@@ -42,7 +43,8 @@ async def call_aggregators(
 ) -> dict[str, bytes]:
     """Return the replies of the live aggregators that answer in time, by instance.
 
-    A request with a `job_id` goes only to the aggregators of that job.
+    A request with a `job_id` goes only to the aggregators of that job, unless it concerns the
+    rejected check-ins, which every aggregator answers.
     """
     snapshot, replies = view.snapshot, {}
 
@@ -55,7 +57,8 @@ async def call_aggregators(
         return request(node) if callable(request) else request
 
     def is_addressed(node: Node) -> bool:
-        if job_id := getattr(create_request(node), "job_id", None):
+        is_for_all = isinstance(request, GetFleetSample | GetFleetRanks | GetDeferredDevices)
+        if not is_for_all and (job_id := getattr(create_request(node), "job_id", None)):
             return node.instance in snapshot.get_job_assignment(job_id).aggregators
         return node.role == "aggregator"
 

@@ -10,6 +10,8 @@ import contextlib
 import math
 from collections.abc import Awaitable, Callable
 
+from msgspec import UNSET, structs
+
 from rookfl.coordinator.leader.budgets import ArrivalCollector, BudgetPlanner
 from rookfl.coordinator.leader.candidates import CandidateCollector
 from rookfl.coordinator.leader.classification import EarlyClassifier
@@ -147,9 +149,12 @@ class JobDriver:
         self._update_background_tasks(job)
         self._scores.start_if_due(job)
         active = job.active_round
+        names = snapshot.planned_aggregators.get(job.job_id, job.aggregator_names) or UNSET
         if job.invited_rounds and not job.is_upgraded:
             round_ids = [round_.round_id for round_ in job.invited_rounds]
             await self.writer.cancel_invitations(snapshot, job, round_ids, "the job is upgraded")
+        elif self._view.has_classified_nodes and names != job.aggregator_names:
+            await self.writer.commit_job(snapshot, structs.replace(job, aggregator_names=names))
         elif active is None:
             self._preparer.discard_version()
             if not job.is_upgraded:

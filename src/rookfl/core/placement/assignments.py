@@ -12,7 +12,7 @@ class JobAssignment(Struct, frozen=True):
     leader: Leader
     # The etcd comparison that fails once `leader` is deposed.
     fence: Mapping[str, bytes | None]
-    # The live ones by instance, whether they are ready or not.
+    # The live ones by instance, whether they are ready or not. A shard's owner is always one.
     aggregators: Mapping[str, Node]
 
     def is_led_by(self, node: Node) -> bool:

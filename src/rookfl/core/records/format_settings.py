@@ -8,6 +8,7 @@ from rookfl.system.serialization.unknown_fields import Fields
 FORMAT_6_SETTINGS: Fields = {
     "tied_tensors": (),
     "distinct_tensors": (),
+    "priority": 10,
 }
 
 # Nothing below may change: these tables describe released formats.

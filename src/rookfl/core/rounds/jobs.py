@@ -110,6 +110,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     flagged_ranges: tuple[tuple[int, int], ...] = ()
     # In a secure job: those of the last opened round's base.
     base_counts: BaseCounts | UnsetType = UNSET
+    # The aggregators that hold its devices, files and shards. Unset, all do.
+    aggregator_names: tuple[str, ...] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "format_version", self.config.format_version)

@@ -11,6 +11,7 @@ from msgspec import structs
 from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.placement import shares
 from rookfl.core.placement.assignments import JobAssignment
+from rookfl.core.placement.job_aggregators import plan_job_aggregators
 from rookfl.core.privacy.floor import PrivacyFloor
 from rookfl.core.records.health import LOSSY, SLOW, NodeHealth
 from rookfl.core.records.identifiers import Role
@@ -40,6 +41,13 @@ class Snapshot:
     unreadable_jobs: Mapping[str, str] = field(default_factory=dict)
     # The jobs whose record or shard heads differ from those of the previous snapshot.
     changed_job_ids: Sequence[str] = ()
+    # Caches by job ID.
+    _assigned_aggregators: dict[str, Mapping[str, Node]] = field(
+        default_factory=dict, init=False, compare=False
+    )
+    _device_limits: dict[str, Mapping[str, float]] = field(
+        default_factory=dict, init=False, compare=False
+    )
 
     @property
     def format_version(self) -> int:
@@ -119,18 +127,44 @@ class Snapshot:
     def host_aggregator_counts(self) -> Counter[str]:
         return Counter(self.live_nodes[instance].host for instance in self.weights)
 
-    @cached_property
-    def device_limits(self) -> Mapping[str, float]:
-        return shares.compute_device_limits(self.weights)
+    def get_device_limits(self, job_id: str) -> Mapping[str, float]:
+        """Return the `compute_device_limits` of the job's active aggregators."""
+        if (limits := self._device_limits.get(job_id)) is None:
+            weights = {key: self.weights[key] for key in self.get_active_aggregators(job_id)}
+            limits = self._device_limits[job_id] = shares.compute_device_limits(weights)
+        return limits
 
     def get_job_assignment(self, job_id: str) -> JobAssignment:
-        """Every job has the cluster's leader and all aggregators, and so does an unknown ID."""
-        return self._cluster_assignment
+        """Every job has the cluster's leader, and so does an unknown ID."""
+        fence = self.get_expected(records.LEADER_KEY)
+        return JobAssignment(self.leader, fence, self._get_assigned_aggregators(job_id))
+
+    def is_assigned(self, job_id: str, node: Node) -> bool:
+        """Return whether the aggregator `node` works for the job, once it is live."""
+        aggregators = self._get_assigned_aggregators(job_id)
+        return aggregators is self.live_aggregators or node.instance in aggregators
 
     @cached_property
-    def _cluster_assignment(self) -> JobAssignment:
-        nodes = {key: node for key, node in self.live_nodes.items() if node.role == "aggregator"}
-        return JobAssignment(self.leader, self.get_expected(records.LEADER_KEY), nodes)
+    def live_aggregators(self) -> Mapping[str, Node]:
+        return {key: node for key, node in self.live_nodes.items() if node.role == "aggregator"}
+
+    @cached_property
+    def planned_aggregators(self) -> Mapping[str, tuple[str, ...]]:
+        """By job ID: the `Job.aggregator_names` that its leader should store."""
+        return plan_job_aggregators(self.jobs.values(), self.nodes.values(), self.weights)
+
+    def _get_assigned_aggregators(self, job_id: str) -> Mapping[str, Node]:
+        """An aggregator that has lost the job keeps its shard and its uploads for the round."""
+        if not ((job := self.jobs.get(job_id)) and job.aggregator_names):
+            return self.live_aggregators
+        if job_id not in self._assigned_aggregators:
+            owners = {head.owner for head in self.shard_heads.get(job_id, ())}
+            self._assigned_aggregators[job_id] = {
+                instance: node
+                for instance, node in self.live_aggregators.items()
+                if node.name in job.aggregator_names or instance in owners
+            } or self.live_aggregators
+        return self._assigned_aggregators[job_id]
 
     def get_job_fence(self, job_id: str) -> dict[str, bytes | None]:
         """Return the comparison that fails once the job's leader or its record has changed."""
