@@ -1,8 +1,7 @@
 """A stream with TLS, through pyOpenSSL (journal/tls.md).
 
 The `ssl` module uses the system's OpenSSL, whose release 3.0 has no AVX-512 code for AES-GCM, and
-it returns to Python after each record that it writes. Reads and writes call OpenSSL's functions
-directly, since pyOpenSSL allocates and copies each record, and raises an exception for each wait.
+it returns to Python after each record that it writes.
 """
 
 import asyncio
@@ -20,14 +19,13 @@ from rookfl.http_server.handshakes import HandshakeQueue
 from rookfl.http_server.scheduler import Scheduler
 from rookfl.http_server.stream import Stream
 from rookfl.node.config import TlsConfig
+from rookfl.system.tls_records import RECORD_SIZE, read_records, send_close_notify, write_records
 
-_RECORD_SIZE = 16 * 1024
-_MAX_RECORDS_PER_READ = 256
+_MAX_SHORT_RECORDS_PER_READ = 256
 # Every TLS 1.3 client has it, and its hash and cipher are the cheapest (journal/server-cpu.md).
 _PREFERRED_CIPHER = "TLS_AES_128_GCM_SHA256"
 
 _LIBRARY: Any = Binding.lib
-_wrap_buffer = Binding.ffi.from_buffer
 
 
 def create_tls_context(tls: TlsConfig, policy: ssl.SSLContext) -> SSL.Context:
@@ -58,7 +56,7 @@ class TlsStream(Stream):
     # A read that ends in an error loses its bytes, which a cut upload must send again.
     fast_batch_size = 256 * 1024
     _turn_size = 2**20
-    _withheld_size = _RECORD_SIZE
+    _withheld_size = RECORD_SIZE
     # A client that sends FIN before the key exchange cannot send a request.
     _disconnect_events = Stream._disconnect_events | select.EPOLLRDHUP
     # OpenSSL's `SSL *`, once the handshake is complete. `_session` owns it.
@@ -89,7 +87,7 @@ class TlsStream(Stream):
     def close(self) -> None:
         if self._descriptor_lock.acquire(blocking=False):
             if self._handle is not None:
-                self._send_close_notify()
+                send_close_notify(self._handle)
             super().close()
         else:
             # A new connection could get the same descriptor, and the thread would write to it.
@@ -120,11 +118,6 @@ class TlsStream(Stream):
         # With the client's alert unread, the close would reset the connection.
         self._read_available(memoryview(bytearray(1)))
 
-    def _send_close_notify(self) -> None:
-        """RFC 9112, section 9.8, requires the attempt, but no wait for the client's alert."""
-        if _LIBRARY.SSL_shutdown(self._handle) < 0:
-            _LIBRARY.ERR_clear_error()
-
     def _advance_handshake(self) -> int:
         """May run on another thread. Return the events to wait for, or 0 if none are needed."""
         if not self._descriptor_lock.acquire(blocking=False):
@@ -145,35 +138,22 @@ class TlsStream(Stream):
         return bool(_LIBRARY.SSL_pending(self._handle) or _LIBRARY.SSL_get_shutdown(self._handle))
 
     def _read_available(self, target: memoryview) -> int:
-        size, capacity = 0, len(target)
-        # A head is read one record at a time, which saves the read that would find no more.
-        record_count = 1 if self._is_between_requests else _MAX_RECORDS_PER_READ
-        with _wrap_buffer(target, require_writable=True) as address:
-            for _ in range(record_count):
-                result = _LIBRARY.SSL_read(self._handle, address + size, capacity - size)
-                if result <= 0:
-                    self._check_read_error(result, size)
-                    break
-                if (size := size + result) == capacity:
-                    break
-        return size
-
-    def _check_read_error(self, result: int, received_size: int) -> None:
-        """Abort unless the read has to wait, or the bytes before `close_notify` are unconsumed."""
-        error = _LIBRARY.SSL_get_error(self._handle, result)
-        has_last_bytes = error == _LIBRARY.SSL_ERROR_ZERO_RETURN and received_size > 0
-        if error != _LIBRARY.SSL_ERROR_WANT_READ and not has_last_bytes:
-            _abort_connection()
+        max_short_count = 1 if self._is_between_requests else _MAX_SHORT_RECORDS_PER_READ
+        try:
+            size = read_records(self._handle, target, max_short_count)
+        except ConnectionError:
+            size = 0
+        if size == 0:
+            raise asyncio.CancelledError
+        return size or 0
 
     def _write_available(self, content: memoryview) -> int:
-        """Return all or 0. After 0, OpenSSL continues within `content`, so it must be repeated."""
+        """Return all or 0. After 0, the call must be repeated with the same `content`."""
         self.record_activity()
-        with _wrap_buffer(content) as address:
-            size: int = _LIBRARY.SSL_write(self._handle, address, len(content))
-        if size <= 0:
-            if _LIBRARY.SSL_get_error(self._handle, size) != _LIBRARY.SSL_ERROR_WANT_WRITE:
-                _abort_connection()
-            return 0
+        try:
+            size = write_records(self._handle, content)
+        except ConnectionError:
+            raise asyncio.CancelledError from None
         self._moved_size += size
         return size
 

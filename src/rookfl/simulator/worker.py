@@ -24,7 +24,7 @@ from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.text.corpus import Corpus
 from rookfl.system.process.file_limit import raise_file_limit
-from rookfl.system.process.memory import collect_garbage
+from rookfl.system.process.memory import collect_garbage, retain_freed_memory
 from rookfl.system.proxies import find_proxy
 
 _REPORT_INTERVAL_SECONDS = 0.5
@@ -50,6 +50,7 @@ def run_worker(
 ) -> None:
     """Run until the job finishes, a signal arrives, or `parent` sends a message or closes."""
     sys.setswitchinterval(_THREAD_SWITCH_SECONDS)
+    retain_freed_memory()
     population = Population(scenario, corpus)
     gc.freeze()
     uvloop.run(_run_slots(population, target, slot_indices, parent))

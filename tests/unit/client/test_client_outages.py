@@ -61,6 +61,31 @@ async def test_evidence_ends_only_stalled_requests_to_the_dead_node():
     assert {type(error) for error in errors} == {asyncio.CancelledError}
 
 
+async def test_probe_ends_with_the_request_whose_transport_it_uses():
+    has_started, events = asyncio.Event(), []
+
+    async def probe_until_closed(url):
+        has_started.set()
+        try:
+            await asyncio.Future()
+        finally:
+            events.append(("cancelled", url))
+
+    async def probe(url):
+        events.append(("answered", url))
+        return {"http://a"}
+
+    async def send_short_request():
+        async with watch_request(Watch("http://a", 0, probe_until_closed), ENTRY_URLS):
+            await has_started.wait()
+
+    async with asyncio.timeout(30):
+        requests = send_short_request(), wait_for_evidence(Watch("http://a", 0, probe))
+        _, error = await asyncio.gather(*requests, return_exceptions=True)
+    assert isinstance(error, DeadNodeError)
+    assert events == [("cancelled", "http://b"), ("answered", "http://b")]
+
+
 @pytest.mark.parametrize(("overload_backoff_seconds", "has_probed"), [(0, True), (5, False)])
 async def test_check_in_after_a_timeout_does_not_probe(
     monkeypatch, overload_backoff_seconds, has_probed

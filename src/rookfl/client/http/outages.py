@@ -65,12 +65,21 @@ class _Monitor:
         self._failure_times: dict[str, float] = {}
         self._probe_timeout_seconds = _MIN_PROBE_TIMEOUT_SECONDS
         self._task: asyncio.Task[None] | None = None
+        # The probes in progress, each with the request whose transport it uses.
+        self._probe_tasks: dict[asyncio.Task[Collection[str] | None], Watch] = {}
         self._schedule_scan(_SCAN_INTERVAL_SECONDS)
 
     def close(self) -> None:
         self._timer.cancel()
         if self._task is not None:
             self._task.cancel()
+
+    def remove_watch(self, watch: Watch) -> None:
+        """End the probes that use the request's transport, which its owner may now close."""
+        del self.timeouts[watch]
+        for task, owner in self._probe_tasks.items():
+            if owner is watch:
+                task.cancel()
 
     def _schedule_scan(self, delay_seconds: float) -> None:
         self._timer = asyncio.get_running_loop().call_later(delay_seconds, self._scan_watches)
@@ -92,7 +101,7 @@ class _Monitor:
         started_at = time.monotonic()
         try:
             async with asyncio.timeout(self._probe_timeout_seconds):
-                dead_origins = await self._send_probes(stalled[-1].probe, urls[:_MAX_PROBE_COUNT])
+                dead_origins = await self._send_probes(stalled, urls[:_MAX_PROBE_COUNT])
             self._end_requests(dead_origins, started_at)
         except TimeoutError:
             pass
@@ -105,10 +114,10 @@ class _Monitor:
             if self.timeouts:
                 self._schedule_scan(_PROBE_INTERVAL_SECONDS - elapsed_seconds)
 
-    async def _send_probes(self, probe: Probe, urls: Sequence[str]) -> Collection[str]:
+    async def _send_probes(self, stalled: list[Watch], urls: Sequence[str]) -> Collection[str]:
         """Return the first answer. A site's nodes are silent together, so one is not awaited."""
 
-        async def send_probe(url: str) -> Collection[str] | None:
+        async def send_probe(probe: Probe, url: str) -> Collection[str] | None:
             self._failure_times[url] = time.monotonic()
             with suppress(ProtocolError):
                 dead_origins = await probe(url)
@@ -116,23 +125,30 @@ class _Monitor:
                 return dead_origins
             return None
 
-        unsent_urls, tasks = list(urls), set[asyncio.Task[Collection[str] | None]]()
+        unsent_urls, tasks = list(urls), self._probe_tasks
         try:
-            while unsent_urls or tasks:
-                if unsent_urls:
-                    tasks.add(asyncio.create_task(send_probe(unsent_urls.pop(0))))
-                done, tasks = await asyncio.wait(
+            while True:
+                # The oldest request is the least likely to end during the probe.
+                owner = next((watch for watch in stalled if watch in self.timeouts), None)
+                if unsent_urls and owner:
+                    url = unsent_urls.pop(0)
+                    tasks[asyncio.create_task(send_probe(owner.probe, url), name=url)] = owner
+                if not tasks:
+                    return ()
+                done, _ = await asyncio.wait(
                     tasks,
                     timeout=self._probe_timeout_seconds / _MAX_PROBE_COUNT,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
                 for task in done:
-                    if (dead_origins := task.result()) is not None:
+                    del tasks[task]
+                    if task.cancelled():
+                        unsent_urls.insert(0, task.get_name())
+                    elif (dead_origins := task.result()) is not None:
                         return dead_origins
-            return ()
         finally:
-            for task in tasks:
-                task.cancel()
+            while tasks:
+                tasks.popitem()[0].cancel()
 
     def _end_requests(self, dead_origins: Collection[str], probe_time: float) -> None:
         now = time.monotonic()
@@ -165,6 +181,6 @@ async def watch_request(watch: Watch, entry_urls: Sequence[str]) -> AsyncIterato
             raise
         raise DeadNodeError(watch.origin, watch.dead_origins) from None
     finally:
-        del monitor.timeouts[watch]
+        monitor.remove_watch(watch)
         if not monitor.timeouts:
             _monitors.pop(key).close()

@@ -1,7 +1,28 @@
 """A phone's own time, without the delays of the process that it shares with other phones."""
 
 import asyncio
+import math
 import time
+
+# The phones that wake up within this time share a timer. Their clocks omit the delay.
+_TICK_SECONDS = 0.004
+
+_waiters: dict[tuple[asyncio.AbstractEventLoop, int], list[asyncio.Future[None]]] = {}
+
+
+def _wait_for_tick(end_time: float) -> asyncio.Future[None]:
+    loop, tick = key = asyncio.get_running_loop(), math.ceil(end_time / _TICK_SECONDS)
+    if (waiters := _waiters.get(key)) is None:
+        waiters = _waiters[key] = []
+        loop.call_later(tick * _TICK_SECONDS - time.monotonic(), _end_tick, key)
+    waiters.append(waiter := loop.create_future())
+    return waiter
+
+
+def _end_tick(key: tuple[asyncio.AbstractEventLoop, int]) -> None:
+    for waiter in _waiters.pop(key):
+        if not waiter.done():
+            waiter.set_result(None)
 
 
 class PhoneClock:
@@ -33,6 +54,6 @@ class PhoneClock:
     async def sleep_until(self, end_time: float) -> None:
         if end_time <= self.get_time():
             return
-        if (seconds := end_time - time.monotonic()) > 0:
-            await asyncio.sleep(seconds)
+        if end_time > time.monotonic():
+            await _wait_for_tick(end_time)
         self._lag_seconds = time.monotonic() - end_time

@@ -198,7 +198,8 @@ class SyntheticDeltaSource(DeltaSource):
             assignment.exact_tensors,
             assignment.frozen_tensors,
         )
-        key = tuple((name, tensor.shape) for name, tensor in model.items()), body_format
+        # The order of a decoded model's tensors varies.
+        key = frozenset((name, tensor.shape) for name, tensor in model.items()), body_format
         if key not in self._bodies:
             deltas = SyntheticDeltas(get_schema(model), self._population.scenario.seed)
             self._bodies[key] = SyntheticBodies(deltas, *body_format)

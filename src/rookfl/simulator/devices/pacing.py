@@ -1,5 +1,6 @@
 """The speed of a phone's link over time, and transfers at that speed."""
 
+import functools
 import math
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
@@ -9,6 +10,11 @@ from rookfl.simulator.devices.clock import PhoneClock
 
 _CHUNK_SECONDS = 0.5
 _MAX_CHUNK_BYTES = 256 * 2**10
+
+
+@functools.lru_cache(maxsize=4096)
+def _draw_deviate(seed: int) -> float:
+    return Random(seed).gauss()
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,7 +32,7 @@ class LinkSpeed:
 
     def get_bytes_per_second(self, now: float) -> float:
         interval_index = int((now - self.start_time) / self.interval_seconds)
-        deviate = Random(self.seed + interval_index).gauss()
+        deviate = _draw_deviate(self.seed + interval_index)
         return self.mean_bytes_per_second * math.exp(self.sigma * deviate - self.sigma**2 / 2)
 
 

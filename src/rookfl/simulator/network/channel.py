@@ -4,18 +4,22 @@ import asyncio
 import errno
 import ipaddress
 import os
+import select
 import socket
 import time
-from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL
 
+from rookfl.simulator.network.poller import Poller
 from rookfl.system.tcp_info import measure_silence_seconds
+from rookfl.system.tls_records import read_records, send_close_notify, write_records
 
-_RECORD_SIZE = 16 * 1024
-_PLAIN_READ_SIZE = 256 * 1024
+_END_EVENTS = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
+_INPUT_EVENTS = select.EPOLLIN | _END_EVENTS
+_OUTPUT_EVENTS = select.EPOLLOUT | select.EPOLLHUP | select.EPOLLERR
 # SSL_MODE_ENABLE_PARTIAL_WRITE, with which each record would return to Python.
 _MODE_PARTIAL_WRITE = 1
 
@@ -39,27 +43,47 @@ def create_client_context(ca_file: Path | None) -> SSL.Context:
 class Channel:
     """Each timeout limits one wait, and data that arrived during a lag of the loop still counts."""
 
-    __slots__ = ("_is_watched", "_loop", "_session", "_socket", "_waiter", "has_input")
+    __slots__ = (
+        "_awaited_events",
+        "_end_time",
+        "_events",
+        "_handle",
+        "_loop",
+        "_poller",
+        "_session",
+        "_socket",
+        "_timeout_seconds",
+        "_timer",
+        "_timer_time",
+        "_waiter",
+    )
 
-    def __init__(self, connection: socket.socket) -> None:
+    def __init__(self, connection: socket.socket, poller: Poller) -> None:
         connection.setblocking(False)
-        # Whether the kernel has reported input since `watch_input`. The report may be stale.
-        self.has_input = False
-        self._socket = connection
+        self._socket, self._poller = connection, poller
         self._session: SSL.Connection | None = None
+        # OpenSSL's `SSL *`, once the handshake is complete. `_session` owns it.
+        self._handle: Any = None
         self._loop = asyncio.get_running_loop()
+        # What the kernel has reported, and no call has exhausted since.
+        self._events = self._awaited_events = 0
         self._waiter: asyncio.Future[None] | None = None
-        self._is_watched = False
+        # One timer serves many waits: it is moved to `_end_time` only when it fires.
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_time = self._end_time = self._timeout_seconds = 0.0
+
+    @property
+    def has_input(self) -> bool:
+        """Whether `read_available` may return bytes or the end."""
+        return bool(self._events & _INPUT_EVENTS)
 
     def close(self) -> None:
-        if self._is_watched:
-            self._loop.remove_reader(self._socket.fileno())
-        if self._session is not None:
-            try:
-                self._session.shutdown()
-            except SSL.Error:
-                # Other connections would report the errors that remain in the thread's queue.
-                Binding.lib.ERR_clear_error()
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        if self._handle is not None:
+            send_close_notify(self._handle)
+        self._poller.remove_socket(self._socket.fileno())
         self._socket.close()
 
     async def connect(self, address: tuple[object, ...], timeout_seconds: float) -> None:
@@ -67,8 +91,9 @@ class Channel:
         # A loopback connection is established at once, which a second call reports.
         if code == errno.EINPROGRESS:
             code = self._socket.connect_ex(address)
+        self._poller.add_socket(self._socket.fileno(), self._handle_events)
         if code == errno.EALREADY:
-            await self._wait_for_output(timeout_seconds)
+            await self._wait_for_events(_OUTPUT_EVENTS, timeout_seconds)
             code = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         if code not in (0, errno.EISCONN):
             raise OSError(code, os.strerror(code))
@@ -82,97 +107,93 @@ class Channel:
             try:
                 session.do_handshake()
             except SSL.WantReadError:
-                await self.wait_for_input(timeout_seconds)
+                events = _INPUT_EVENTS
             except SSL.WantWriteError:
-                await self._wait_for_output(timeout_seconds)
+                events = _OUTPUT_EVENTS
             else:
-                self.has_input = False
+                self._handle = session._ssl
+                self.clear_input()
                 return
+            await self._wait_for_events(events, timeout_seconds)
 
-    def read_available(self) -> bytes | None:
-        """Return the next bytes, which are empty at the end, or None if none have arrived."""
-        try:
-            if self._session is None:
-                return self._socket.recv(_PLAIN_READ_SIZE)
-            return self._session.recv(_RECORD_SIZE)
-        except (BlockingIOError, SSL.WantReadError):
-            self.has_input = False
-            return None
-        except SSL.ZeroReturnError:
-            return b""
+    def read_available(self, target: memoryview) -> int | None:
+        """Return the bytes written to `target`, 0 at the end, or None if none has arrived."""
+        size: int | None
+        if self._handle is not None:
+            size = read_records(self._handle, target, max_short_count=1)
+        else:
+            try:
+                size = self._socket.recv_into(target)
+            except BlockingIOError:
+                size = None
+        if size is None:
+            self._events = 0
+        return size
+
+    def clear_input(self) -> None:
+        """Call it when no bytes are unread, such as at the end of a response."""
+        self._events &= ~select.EPOLLIN
 
     def is_idle(self) -> bool:
         """Return whether the server has neither sent bytes nor closed the connection."""
         try:
-            return not self.has_input or self.read_available() is None
+            return not self.has_input or self.read_available(memoryview(bytearray(1))) is None
         except CHANNEL_ERRORS:
             return False
 
     async def write_all(self, content: bytes | memoryview, timeout_seconds: float) -> None:
-        send: Callable[[bytes], int] = (self._session or self._socket).send
         while content:
-            try:
-                content = content[send(content) :]  # type: ignore[arg-type]
-            except (BlockingIOError, SSL.WantWriteError):
-                await self._wait_for_output(timeout_seconds)
-
-    def watch_input(self) -> None:
-        """Clear `has_input` until the kernel reports input again."""
-        self.has_input = False
-        if not self._is_watched:
-            self._is_watched = True
-            self._loop.add_reader(self._socket.fileno(), self._handle_input)
+            if size := self._write_available(content):
+                content = content[size:]
+            else:
+                await self._wait_for_events(_OUTPUT_EVENTS, timeout_seconds)
 
     async def wait_for_input(self, timeout_seconds: float) -> float:
         """Return the part of the wait that followed the input's arrival."""
-        self.watch_input()
-        self._waiter, started_at = self._loop.create_future(), time.monotonic()
-        try:
-            await self._wait_for_event(self._waiter, timeout_seconds)
-        finally:
-            self._waiter = None
+        started_at = time.monotonic()
+        await self._wait_for_events(_INPUT_EVENTS, timeout_seconds)
         return min(measure_silence_seconds(self._socket), time.monotonic() - started_at)
 
-    def _handle_input(self) -> None:
-        if self._waiter is not None:
-            _complete_future(self._waiter)
-        else:
-            # The loop would report the same bytes in every iteration.
-            self._is_watched = False
-            self._loop.remove_reader(self._socket.fileno())
-        self.has_input = True
-
-    async def _wait_for_output(self, timeout_seconds: float) -> None:
-        waiter = self._loop.create_future()
-        self._loop.add_writer(self._socket.fileno(), _complete_future, waiter)
+    def _write_available(self, content: bytes | memoryview) -> int:
+        if self._handle is not None:
+            return write_records(self._handle, content)
         try:
-            await self._wait_for_event(waiter, timeout_seconds)
-        finally:
-            self._loop.remove_writer(self._socket.fileno())
+            return self._socket.send(content)
+        except BlockingIOError:
+            return 0
 
-    async def _wait_for_event(self, waiter: asyncio.Future[None], timeout_seconds: float) -> None:
-        timer: asyncio.TimerHandle
+    def _wait_for_events(self, events: int, timeout_seconds: float) -> asyncio.Future[None]:
+        """Call it only after the socket has refused a call, since the next edge ends the wait."""
+        self._awaited_events, self._timeout_seconds = events, timeout_seconds
+        self._end_time = time.monotonic() + timeout_seconds
+        if self._timer is None or self._end_time < self._timer_time:
+            self._start_timer()
+        self._waiter = self._loop.create_future()
+        return self._waiter
 
-        def expire_after_poll() -> None:
-            nonlocal timer
-            # Timers run before sockets, so the loop must poll once more.
-            timer = self._loop.call_later(0.001, _expire_future, waiter, timeout_seconds)
+    def _handle_events(self, events: int) -> None:
+        self._events |= events
+        if events & self._awaited_events and self._waiter and not self._waiter.done():
+            self._waiter.set_result(None)
 
-        timer = self._loop.call_later(timeout_seconds, expire_after_poll)
-        try:
-            await waiter
-        finally:
-            timer.cancel()
+    def _start_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_time = self._end_time
+        self._timer = self._loop.call_later(self._end_time - time.monotonic(), self._check_timeout)
 
-
-def _complete_future(future: asyncio.Future[None]) -> None:
-    if not future.done():
-        future.set_result(None)
-
-
-def _expire_future(future: asyncio.Future[None], timeout_seconds: float) -> None:
-    if not future.done():
-        future.set_exception(TimeoutError(f"the server was silent for {timeout_seconds:g} s"))
+    def _check_timeout(self) -> None:
+        self._timer = None
+        if self._waiter is None or self._waiter.done():
+            return
+        if self._end_time > self._timer_time:
+            self._start_timer()
+            return
+        # Timers run before sockets.
+        self._poller.dispatch_all_events()
+        if not self._waiter.done():
+            message = f"the server was silent for {self._timeout_seconds:g} s"
+            self._waiter.set_exception(TimeoutError(message))
 
 
 def _require_host(session: SSL.Connection, host: str) -> None:

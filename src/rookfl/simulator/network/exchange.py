@@ -11,6 +11,8 @@ from rookfl.simulator.network.channel import CHANNEL_ERRORS, Channel
 # A body up to this size shares a write with its head.
 _MAX_JOINED_SIZE = 16 * 1024
 _MAX_CHUNK_SIZE = 256 * 1024
+# Filled and parsed without an await in between, so all exchanges share it.
+_SCRATCH = memoryview(bytearray(_MAX_CHUNK_SIZE))
 
 
 class Exchange:
@@ -54,7 +56,6 @@ class Exchange:
                     if self._status:
                         break
         self._is_sent = not self._status
-        self._channel.watch_input()
         while not self._status:
             await self._receive_input()
         return Response(self._status, self._headers, self)
@@ -90,7 +91,6 @@ class Exchange:
             if self._channel.has_input:
                 self._parse_available()
             if not self._status:
-                self._channel.watch_input()
                 await self._channel.write_all(content, self._timeout_seconds)
         except CHANNEL_ERRORS as error:
             raise create_transport_error(self._request.url, error) from error
@@ -107,12 +107,12 @@ class Exchange:
         assert self._parser is not None
         size = 0
         while size < _MAX_CHUNK_SIZE and not self._is_received:
-            if (content := self._channel.read_available()) is None:
+            if (read_size := self._channel.read_available(_SCRATCH[size:])) is None:
                 return
-            if not content:
+            if not read_size:
                 self._handle_end()
                 return
-            size += len(content)
+            content, size = _SCRATCH[size : size + read_size], size + read_size
             try:
                 self._parser.feed_data(content)
             except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:

@@ -25,6 +25,7 @@ from rookfl.client.http.transport import (
 )
 from rookfl.simulator.network.channel import CHANNEL_ERRORS, Channel, create_client_context
 from rookfl.simulator.network.exchange import Exchange, create_transport_error
+from rookfl.simulator.network.poller import Poller
 
 
 class _Origin(NamedTuple):
@@ -67,6 +68,7 @@ class Network:
         self.read_timeout_seconds = read_timeout_seconds
         self._connect_timeout_seconds = connect_timeout_seconds
         self._context = create_client_context(ca_file)
+        self._poller = Poller()
         # The result of `getaddrinfo` with which the last connection succeeded.
         self._addresses: dict[_Origin, Any] = {}
 
@@ -94,7 +96,7 @@ class Network:
 
     async def _connect_address(self, origin: _Origin, address_info: Any) -> Channel:
         connection = create_socket(address_info)
-        channel = Channel(connection)
+        channel = Channel(connection, self._poller)
         try:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             await channel.connect(address_info[4], self._connect_timeout_seconds)
@@ -145,7 +147,7 @@ class Pool:
 
     def release_channel(self, origin: _Origin, channel: Channel, is_reusable: bool) -> None:
         if is_reusable and not self._is_closed:
-            channel.watch_input()
+            channel.clear_input()
             self._idle_channels.setdefault(origin, []).append((channel, time.monotonic()))
         else:
             channel.close()

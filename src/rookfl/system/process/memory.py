@@ -28,20 +28,25 @@ _COLLECTION_INTERVAL_SECONDS = 5.0
 _COLLECTED_GENERATIONS = (0,) * 11 + (2,)
 
 
-def restart_with_block_cache() -> None:
-    """Replace this process with one whose allocator keeps small blocks (journal/server-cpu.md).
+def create_block_cache_environment() -> dict[str, str]:
+    """Return the variables to add for a process whose allocator keeps small blocks.
 
     Each TLS connection frees hundreds of them. glibc would merge them into blocks of many sizes,
-    and search those lists in every large allocation. It reads this setting only at start-up.
+    and search those lists in every large allocation (journal/server-cpu.md). It reads this setting
+    only at start-up.
     """
     tunables = os.environ.get("GLIBC_TUNABLES", "")
     if _CACHE_TUNABLE in tunables or platform.libc_ver()[0] != "glibc":
-        return
-    # glibc removes the variable from such a process, which would then restart forever.
-    if not ctypes.CDLL(None).getauxval(ctypes.c_ulong(_AT_SECURE)):
-        tunables = f"{_CACHE_TUNABLE}={_CACHED_BLOCK_COUNT}:{tunables}".rstrip(":")
-        arguments = [sys.executable, *sys.orig_argv[1:]]
-        os.execve(sys.executable, arguments, os.environ | {"GLIBC_TUNABLES": tunables})
+        return {}
+    return {"GLIBC_TUNABLES": f"{_CACHE_TUNABLE}={_CACHED_BLOCK_COUNT}:{tunables}".rstrip(":")}
+
+
+def restart_with_block_cache() -> None:
+    """Replace this process with one that has `create_block_cache_environment`."""
+    variables = create_block_cache_environment()
+    # glibc removes the variable from a secure process, which would then restart forever.
+    if variables and not ctypes.CDLL(None).getauxval(ctypes.c_ulong(_AT_SECURE)):
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | variables)
 
 
 def configure_allocator() -> None:
