@@ -37,6 +37,13 @@ class SharedTimeout:
             if error_type is asyncio.CancelledError and not has_other_cancellation:
                 raise self._create_error() from None
 
+    def expire_all(self) -> None:
+        """End the timeout of every task now."""
+        while self._deadlines:
+            task, _ = self._deadlines.popitem(last=False)
+            assert task is not None
+            task.cancel()
+
     def _start_timer(self, deadline: float) -> None:
         self._has_timer = True
         self._loop.call_at(deadline, self._cancel_expired_tasks, deadline)

@@ -47,9 +47,15 @@ class CheckInSender:
         # In a storm every check-in stalls, and probes would take half of the TLS handshakes.
         stall_seconds = math.inf if self.backoff_seconds else _CHECK_IN_STALL_SECONDS
         started_at = time.monotonic()
+
+        def record_head() -> None:
+            """Until its body ends, a held response stands for `pending`."""
+            self.backoff_seconds = 0.0
+            self.awaited_until = time.monotonic() + _AWAITED_SECONDS
+
         try:
             reply = await self._client.send_message(
-                "POST", url, _CHECK_IN_REPLY_TYPE, headers, body, stall_seconds
+                "POST", url, _CHECK_IN_REPLY_TYPE, headers, body, stall_seconds, record_head
             )
         except TransportError as error:
             is_timeout = time.monotonic() - started_at >= _MIN_TIMEOUT_SECONDS
@@ -60,7 +66,6 @@ class CheckInSender:
                     self.backoff_seconds = max(self.backoff_seconds, _REFUSED_BACKOFF_SECONDS)
                 self._increase_backoff(error)
             raise
-        self.backoff_seconds = 0.0
         # A redirect lasts for one round, so a node that has recovered gets its devices back.
         if isinstance(reply, wire.Rejection):
             self._client.preferred_origin = None

@@ -178,8 +178,13 @@ class _Session(AsyncDeviceClient):
         while not state.assignment and self._can_start_round() and state.check_in_time <= end_time:
             await asyncio.sleep(max(0, state.check_in_time - state.read_time()))
             sent_at = state.read_time()
+            hold_end_time = end_time if is_selected else sent_at + self._device.max_wait_seconds
             try:
-                reply = await self.check_in(can_evaluate=True, can_prefetch=self._allows_prefetch())
+                reply = await self.check_in(
+                    can_evaluate=True,
+                    can_prefetch=self._allows_prefetch(),
+                    hold_seconds=max(0.0, hold_end_time - sent_at),
+                )
                 # A punctual call reaches its slot at `end_time`, and must stay for the round.
                 if not (is_selected or isinstance(reply, Rejection)):
                     end_time, is_selected = sent_at + self._device.max_wait_seconds, True

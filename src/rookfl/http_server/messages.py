@@ -111,6 +111,13 @@ def format_response_head(response: Response, is_keep_alive: bool) -> bytes:
     return (head + "\r\n").encode()
 
 
+def format_chunked_head() -> bytes:
+    """Return the head of a JSON response whose body a proxy must pass on at once."""
+    headers = {**JSON_HEADERS, "Transfer-Encoding": "chunked", "X-Accel-Buffering": "no"}
+    lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    return f"{_format_first_lines(HTTPStatus.OK, True, int(time.time()))}{lines}\r\n".encode()
+
+
 def _create_body(
     stream: Stream, headers: dict[str, str], is_http_11: bool
 ) -> tuple[Body, FramedBody | ReceivedBody]:

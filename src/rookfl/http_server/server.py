@@ -97,6 +97,9 @@ async def _serve_request(connection: Connection, handler: Handler) -> bool:
         request is not None and request.is_keep_alive and is_consumed and connection.is_reusable()
     )
     has_body = request is None or request.method != "HEAD"
+    if stream.has_sent_keepalive:
+        await stream.send_last_chunk(response.body)
+        return is_keep_alive
     head = format_response_head(response, is_keep_alive)
     await stream.send(head, response.body if has_body else b"")
     if has_body and response.on_sent:

@@ -9,7 +9,11 @@ from rookfl.http_server.memory_files import load_memory_file
 from rookfl.http_server.scheduler import ReadyQueue, Scheduler
 from rookfl.node.http_protocol import IDLE_TIMEOUT_SECONDS, TRANSFER_TIMEOUT_SECONDS
 from rookfl.node.listener import limit_unsent_bytes
-from rookfl.system.retransmission import discard_unsent_bytes, limit_retransmission_timeout
+from rookfl.system.retransmission import (
+    discard_unsent_bytes,
+    limit_retransmission_timeout,
+    set_acknowledgment_timeout,
+)
 from rookfl.system.tcp_info import measure_silence_seconds
 
 # For the handshake and each request's head.
@@ -24,6 +28,9 @@ _SILENCE_SECONDS = 0.5
 _DEFAULT_MAX_RETRANSMISSION_SECONDS = 120
 # Every response starts with this byte.
 _RESPONSE_PREFIX = memoryview(b"H")
+_KEEPALIVE_CHUNK = b"1\r\n \r\n"
+# A client that has not acknowledged a keepalive for this long has had a read timeout, or has left.
+_KEEPALIVE_TIMEOUT_SECONDS = 12
 # Filled and copied without an await in between, so all streams share it.
 _SCRATCH = memoryview(bytearray(_SHORT_BODY_SIZE))
 
@@ -53,6 +60,8 @@ class Stream:
         self.pending = bytearray()
         # Whether a response has been sent, and no byte of the next request has arrived.
         self.is_idle = False
+        # Whether the head of a chunked response has been sent, which `send_last_chunk` must end.
+        self.has_sent_keepalive = False
         self._sent_prefix_size = 0
         self._connection = connection
         self._descriptor = connection.fileno()
@@ -173,6 +182,24 @@ class Stream:
             await self._write_all(memoryview(head))
             await self._send_long_body(body)
 
+    def send_keepalive(self, head: bytes = b"") -> None:
+        """Write a chunk of white space, after `head` if it is the first. The task is waiting."""
+        content = _KEEPALIVE_CHUNK
+        if not self.has_sent_keepalive:
+            content, self._sent_prefix_size = head[self._sent_prefix_size :] + content, 0
+            self.has_sent_keepalive = True
+            set_acknowledgment_timeout(self._connection, _KEEPALIVE_TIMEOUT_SECONDS)
+        try:
+            if self._write_available(memoryview(content)) < len(content):
+                self.reset()
+        except asyncio.CancelledError:
+            self.task.cancel()
+
+    async def send_last_chunk(self, body: bytes | memoryview) -> None:
+        self.has_sent_keepalive = False
+        set_acknowledgment_timeout(self._connection)
+        await self.send(b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), bytes(body)))
+
     def _is_client_silent(self, now: float) -> bool:
         """Ask the kernel, because a slow client also takes seconds to complete a batch."""
         if now - self._active_at < _SILENCE_SECONDS:
@@ -280,7 +307,9 @@ class Stream:
         A half-closed client still expects the response (RFC 9112, section 9.6). A closed one
         answers the byte with a reset, which cancels the handler.
         """
-        if not (self._is_between_requests or self._sent_prefix_size):
+        if self.has_sent_keepalive:
+            self.send_keepalive()
+        elif not (self._is_between_requests or self._sent_prefix_size):
             try:
                 self._sent_prefix_size = self._write_available(_RESPONSE_PREFIX)
             except asyncio.CancelledError:

@@ -10,7 +10,7 @@ TCP_NOTSENT_LOWAT = 0x201 if sys.platform == "darwin" else 25
 # The `socket` module does not export this option of Linux 6.15.
 _TCP_RTO_MAX_MS = 44
 _MAX_RETRANSMISSION_SECONDS = 2
-_TCP_USER_TIMEOUT_MILLISECONDS = 120_000
+_ACKNOWLEDGMENT_TIMEOUT_SECONDS = 120
 
 
 def limit_retransmission_timeout(
@@ -26,9 +26,15 @@ def limit_retransmission_timeout(
             connection.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000 * max_seconds)
             # By default the kernel gives up after a number of attempts, which now take only 30 s.
             # That limit remains for unanswered probes of a zero window.
-            connection.setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _TCP_USER_TIMEOUT_MILLISECONDS
-            )
+            set_acknowledgment_timeout(connection)
+
+
+def set_acknowledgment_timeout(
+    connection: socket.socket, seconds: int = _ACKNOWLEDGMENT_TIMEOUT_SECONDS
+) -> None:
+    """Make `connection` fail once sent bytes have been unacknowledged for `seconds`."""
+    if sys.platform == "linux":
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * seconds)
 
 
 def discard_unsent_bytes(connection: socket.socket) -> None:

@@ -104,11 +104,12 @@ class CandidatePool:
         delay_seconds: float = 0.0,
         can_evaluate: bool = False,
         member_round_id: int = 0,
+        long_hold: SharedTimeout | None = None,
     ) -> bool:
         """Add a candidate that counts after `delay_seconds`.
 
         Return True once the selection ends or lower ranks displace it, and False after
-        `hold_seconds`.
+        `hold_seconds` or `long_hold`.
         """
         eligible_at = self._loop.time() + delay_seconds
         candidate = self._candidates.setdefault(
@@ -121,7 +122,7 @@ class CandidatePool:
         try:
             if len(self._candidates) > 2 * max(self.cohort_size, self._retained_count):
                 self._release_displaced()
-            with contextlib.suppress(TimeoutError), self._hold_limit:
+            with contextlib.suppress(TimeoutError), long_hold or self._hold_limit:
                 await candidate.released.wait()
             candidate.expires_at = self._loop.time() + self._return_seconds
             return candidate.released.is_set()

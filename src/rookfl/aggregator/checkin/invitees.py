@@ -8,8 +8,12 @@ import contextlib
 import itertools
 import statistics
 
+from msgspec import structs
+
+from rookfl.aggregator.checkin.holds import LONG_HOLD_SECONDS
 from rookfl.aggregator.timeouts import SharedTimeout
 from rookfl.core.devices.readiness import MemberStatus, Readiness
+from rookfl.core.devices.slots import Slots
 from rookfl.core.rounds.jobs import Job
 from rookfl.node.peers.selection import GetReadiness
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
@@ -17,6 +21,8 @@ from rookfl.storage.state.view import ClusterView
 
 # A member counts as present for this long after a check-in.
 _PRESENCE_SECONDS = 3 * CANDIDATE_HOLD_SECONDS
+# The member of a cancelled round may return as a candidate for this long, as after its prefetch.
+_REPLACEMENT_SECONDS = 60.0
 
 
 class InvitedRound:
@@ -53,15 +59,19 @@ class InvitedRound:
     def record_prefetch(self, pseudonym: bytes, size: int) -> None:
         self._prefetch_sizes[pseudonym] = size
 
-    async def wait_for_release(self, pseudonym: bytes, may_catch_up: bool) -> None:
-        """Return once the round opens or is cancelled, or after the hold limit.
+    async def wait_for_release(
+        self, pseudonym: bytes, may_catch_up: bool, long_hold: SharedTimeout | None = None
+    ) -> None:
+        """Return once the round opens or is cancelled, or after the hold limit or `long_hold`.
 
         With `may_catch_up`, also return when the round becomes the next one.
         """
         event = self.is_next if may_catch_up and not self.is_next.is_set() else self._released
+        if long_hold:
+            self._present_until[pseudonym] += LONG_HOLD_SECONDS - CANDIDATE_HOLD_SECONDS
         present_until = self._present_until[pseudonym]
         try:
-            with contextlib.suppress(TimeoutError), self._hold_limit:
+            with contextlib.suppress(TimeoutError), long_hold or self._hold_limit:
                 await event.wait()
         except asyncio.CancelledError:
             # The device has disconnected, unless a later check-in has replaced this one.
@@ -69,7 +79,12 @@ class InvitedRound:
                 self._present_until[pseudonym] = 0.0
             raise
 
+    def has_member(self, pseudonym: bytes) -> bool:
+        """Return whether the member has checked in at this aggregator."""
+        return pseudonym in self._present_until
+
     def release_all(self) -> None:
+        self._statuses.clear()
         self._released.set()
         self.is_next.set()
 
@@ -89,11 +104,29 @@ class InviteeRegistry:
     def __init__(self, view: ClusterView) -> None:
         self._hold_limit = SharedTimeout(CANDIDATE_HOLD_SECONDS)
         self._rounds: dict[tuple[str, int], InvitedRound] = {}
+        self._clock = view.clock
+        # By job ID and round ID, oldest first: the cluster time of the cancellation, and the round.
+        self._cancelled_rounds: dict[str, dict[int, tuple[float, InvitedRound]]] = {}
         view.events.job_listeners.append(self._update_rounds)
 
     def get_round(self, job_id: str, round_id: int) -> InvitedRound:
         """The round must be invited in the current snapshot."""
         return self._rounds[job_id, round_id]
+
+    def replace_lost_slot(self, job: Job, job_key: bytes, device_id: str, slots: Slots) -> Slots:
+        """Give the member of a cancelled round a slot at that time, unless it has a later one.
+
+        The next cohort then starts with devices that are present and have prefetched.
+        """
+        for round_id, (time, round_) in reversed(
+            self._cancelled_rounds.get(job.job_id, {}).items()
+        ):
+            if time > slots.last_time and job.config.is_steered:
+                pseudonym = job.compute_pseudonym(job_key, round_id, device_id)
+                if round_.has_member(pseudonym):
+                    tag = int.from_bytes(pseudonym[:7]) + 1
+                    return structs.replace(slots, last_time=time, tag=tag)
+        return slots
 
     def report_readiness(self, request: GetReadiness) -> dict[int, Readiness]:
         return {
@@ -107,8 +140,14 @@ class InviteeRegistry:
             {round_.round_id for round_ in item.invited_rounds} if item else set()
             for item in (before, job)
         )
+        now, earlier = self._clock.get_time(), self._cancelled_rounds.pop(job_id, {})
+        cancelled = {key: x for key, x in earlier.items() if now < x[0] + _REPLACEMENT_SECONDS}
         for round_id in sorted(old_ids - new_ids):
-            self._rounds.pop((job_id, round_id)).release_all()
+            (round_ := self._rounds.pop((job_id, round_id))).release_all()
+            if job and round_id > job.last_round_id:
+                cancelled[round_id] = now, round_
+        if job and cancelled:
+            self._cancelled_rounds[job_id] = cancelled
         for round_id in new_ids - old_ids:
             self._rounds[job_id, round_id] = InvitedRound(self._hold_limit)
         if new_ids:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from rookfl.aggregator.checkin.candidates import CandidatePool
 from rookfl.aggregator.checkin.decision import DeviceState
 from rookfl.aggregator.checkin.pacing import CheckInPacer
+from rookfl.aggregator.timeouts import SharedTimeout
 from rookfl.core.devices.selection import Candidate, format_stratum
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Slots
 from rookfl.core.records import rounds
@@ -126,6 +127,7 @@ class CandidateService:
         device: DeviceState,
         route: Route | None,
         is_summed: bool,
+        long_hold: SharedTimeout | None = None,
     ) -> bool:
         """Wait while the device is a candidate. Return True if it still is one after the hold."""
         assert device.slots
@@ -143,7 +145,12 @@ class CandidateService:
         poll_count = pool.poll_count
         self._waiting_job_ids[job.job_id] = None
         if await pool.wait_for_release(
-            pseudonym, profile, device.delay_seconds, request.can_evaluate, member_round_id
+            pseudonym,
+            profile,
+            device.delay_seconds,
+            request.can_evaluate,
+            member_round_id,
+            long_hold,
         ):
             return False
         if pool.poll_count == poll_count and self._is_selection_overdue(job.job_id):

@@ -1,13 +1,17 @@
 """The HTTP form of check-ins."""
 
+import functools
+
 import msgspec
 
+from rookfl.aggregator.checkin.holds import wait_for_news
 from rookfl.aggregator.routes.requests import Authenticator, Route
 from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.urls import get_outages
 from rookfl.auth.jws import has_eddsa_signature
 from rookfl.http_server.bodies import read_body
+from rookfl.http_server.keepalives import KeepaliveSender
 from rookfl.http_server.messages import ReceivedBody, Request, Response, create_json_response
 from rookfl.protocol import device
 from rookfl.protocol.messages import decode_message
@@ -23,6 +27,7 @@ class CheckInRoutes:
         self._check_ins = aggregator.check_ins
         self._multi_job = aggregator.multi_job
         self._hold_limit = create_hold_limit()
+        self._keepalives = KeepaliveSender()
         self._authenticate_device = authenticate_device
         self.routes: list[Route] = [
             ("POST", device.CHECK_IN_PATH, self._post_check_in),
@@ -44,7 +49,20 @@ class CheckInRoutes:
             encodings = tuple(name for name in check_in.encodings if name != device.MASKED_ENCODING)
             check_in = msgspec.structs.replace(check_in, encodings=encodings)
         service = self._multi_job if check_in.other_job_ids else self._check_ins
-        reply = await service.check_in(job_id, device_id, check_in)
+        if check_in.hold_seconds and request.is_keep_alive:
+            stream, send = (
+                request.connection.stream,
+                functools.partial(service.check_in, job_id, device_id),
+            )
+            self._keepalives.add_stream(stream)
+            try:
+                reply = await wait_for_news(send, check_in)
+            finally:
+                self._keepalives.remove_stream(stream)
+        else:
+            # A proxy that speaks HTTP/1.0 cannot pass keepalives on.
+            check_in = msgspec.structs.replace(check_in, hold_seconds=0.0)
+            reply = await service.check_in(job_id, device_id, check_in)
         self._counters.check_in_counts[type(reply)] += 1
         if not isinstance(reply, device.Rejection):
             request.connection.prioritize_client()

@@ -45,19 +45,23 @@ class DeviceCheckIns(DeviceDownloads):
             if delay_seconds := max(0, self.next_check_in_time - time.monotonic()):
                 _logger.info("job %s: the next check-in is in %.1f s", self.job_id, delay_seconds)
             await asyncio.sleep(delay_seconds)
-            reply = await self.check_in(can_evaluate=can_evaluate, can_prefetch=can_prefetch)
+            reply = await self.check_in(
+                can_evaluate=can_evaluate,
+                can_prefetch=can_prefetch,
+                hold_seconds=wire.MAX_REQUESTED_HOLD_SECONDS,
+            )
             if isinstance(reply, Assignment):
                 return reply
             if isinstance(reply, Invitation):
                 await self.prepare_round(reply, train)
 
     async def check_in(
-        self, *, can_evaluate: bool = False, can_prefetch: bool = False
+        self, *, can_evaluate: bool = False, can_prefetch: bool = False, hold_seconds: float = 0.0
     ) -> CheckInReply:
         """Check in now, regardless of the last retry window.
 
         Only with `can_evaluate` may an assignment have `evaluated_models`, and only with
-        `can_prefetch` may the reply be an `Invitation`.
+        `can_prefetch` may the reply be an `Invitation`. Without news, it takes `hold_seconds`.
         """
         state = self.prefetch_state if can_prefetch else None
         report = None
@@ -78,6 +82,7 @@ class DeviceCheckIns(DeviceDownloads):
                 ready=report,
                 prefetched_digest=state.digest if state else None,
                 other_job_ids=tuple(self.other_jobs.functions),
+                hold_seconds=hold_seconds,
             )
         )
 

@@ -159,9 +159,12 @@ class FailoverClient:
         headers: Mapping[str, str] | None = None,
         body: Content | None = None,
         stall_seconds: float = _STALL_SECONDS,
+        on_head: Callable[[], None] | None = None,
     ) -> T:
         """Send one request and decode its JSON reply. Probes start after `stall_seconds`."""
         async with self._open_response(method, url, headers, body, stall_seconds) as response:
+            if on_head:
+                on_head()
             return await read_message(url, response, reply_type)
 
     async def time_post(self, path: str, body: bytes) -> float:

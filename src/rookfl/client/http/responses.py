@@ -4,6 +4,7 @@ import http.client
 import random
 import re
 import time
+from contextlib import suppress
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -72,7 +73,11 @@ async def check_status(url: str, response: Response) -> None:
 
 
 async def read_message(url: str, response: Response, reply_type: type[T]) -> T:
+    content = await response.read_body()
     try:
-        return msgspec.json.decode(await response.read_body(), type=reply_type)
+        return msgspec.json.decode(content, type=reply_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        # A held response has sent its status before it knows its outcome.
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            raise parse_error_reply(msgspec.json.decode(content, type=ErrorReply)) from None
         raise UnavailableError(f"{url}: the reply is invalid: {error}") from error

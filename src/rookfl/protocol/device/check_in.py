@@ -16,6 +16,8 @@ OUTAGES_PATH = "/v1/outages"
 # A candidate gets `Pending` after this long, so a longer silence suggests a failure. The rest of
 # the hold limit is left for loading the round once it opens.
 CANDIDATE_HOLD_SECONDS = 4.0
+# The highest `CheckIn.hold_seconds` that a server follows. Proxies often end a response at 60 s.
+MAX_REQUESTED_HOLD_SECONDS = 50.0
 MAX_OTHER_JOB_COUNT = 15
 
 
@@ -42,6 +44,8 @@ class CheckIn(Struct, frozen=True):
     prefetched_digest: Annotated[str, Meta(max_length=64)] | None = None
     # Further jobs for which the device can work. Unknown and finished ones are ignored.
     other_job_ids: Annotated[tuple[str, ...], Meta(max_length=MAX_OTHER_JOB_COUNT)] = ()
+    # For up to this long, the server may send white space instead of a reply that has no news.
+    hold_seconds: Annotated[float, Meta(ge=0)] = 0.0
 
 
 class Pending(Struct, frozen=True, tag_field="status", tag="pending"):

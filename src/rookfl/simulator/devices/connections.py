@@ -1,7 +1,8 @@
 """A phone's own connections, and the round trips that its requests and handshakes take."""
 
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterable, AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from dataclasses import replace
 
 from rookfl.client.http.transport import Request, Response, Transport, TransportError
 from rookfl.protocol.device import CHECK_IN_PATH
@@ -51,7 +52,16 @@ class Connections:
             if request.url.endswith(_CHECK_IN_SUFFIX):
                 self.clock.reset_lag()
             await self.clock.sleep(self._pop_handshake_seconds() + self._round_trip_seconds / 2)
+            if "transfer-encoding" in response.headers and request.url.endswith(_CHECK_IN_SUFFIX):
+                response = replace(response, chunks=self._delay_held_reply(response.chunks))
             yield response
+
+    async def _delay_held_reply(self, chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
+        async for chunk in chunks:
+            if not chunk.isspace():
+                self.clock.reset_lag()
+                await self.clock.sleep(self._round_trip_seconds / 2)
+            yield chunk
 
     async def wait_for_handshakes(self) -> None:
         """Take the time of the connections that were opened since the last call."""

@@ -154,7 +154,7 @@ class Participation:
 
     async def prepare_round(self, invitation: Invitation) -> None:
         """Raises `DropoutError`."""
-        await self._check_departure()
+        await self.check_departure()
         self._link.download_phase = EarlyPhase.PREFETCH
         await self._client.prepare_round(invitation)
         fraction = self._behavior.get_dropout_fraction(EarlyPhase.WAITING)
@@ -164,7 +164,7 @@ class Participation:
 
     async def complete_assignment(self, assignment: Assignment) -> None:
         """Raises `DropoutError`."""
-        await self._check_departure()
+        await self.check_departure()
         self._counters.assignment_count += 1
         self._link.deadline = time.monotonic() + assignment.remaining_seconds
         try:
@@ -193,7 +193,14 @@ class Participation:
             else:
                 self._counters.unknown_outcome_count += 1
 
-    async def _check_departure(self) -> None:
+    def get_disconnection_time(self) -> float:
+        """Return the monotonic time at which the waiting phone closes its connection."""
+        dropout = self._behavior.dropout
+        return (
+            math.inf if dropout is None or dropout.is_silent else self._departure_time or math.inf
+        )
+
+    async def check_departure(self) -> None:
         """A phone that left during a held check-in does not act on the reply."""
         if time.monotonic() >= (self._departure_time or math.inf):
             await self._drop_out(EarlyPhase.WAITING)

@@ -17,7 +17,13 @@ from msgspec import Struct
 
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.secure.history import ReportHistory
-from rookfl.protocol.device import CheckInReply, Invitation, Pending, Rejection
+from rookfl.protocol.device import (
+    MAX_REQUESTED_HOLD_SECONDS,
+    CheckInReply,
+    Invitation,
+    Pending,
+    Rejection,
+)
 from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.devices.connections import Connections, PoolFactory
@@ -36,6 +42,7 @@ _MAX_FAILURE_DELAY_SECONDS = 30.0
 _MAX_IDLE_SECONDS = 5.0
 # Phones that wake up together share the loop's iterations and the processor's caches.
 _BATCH_SECONDS = 0.02
+_TIMER_RESOLUTION_SECONDS = 0.002
 
 
 class Slot(Struct, order=True, gc=False):
@@ -74,11 +81,16 @@ class Scheduler:
         slot_seconds = scenario.ramp_up_seconds / scenario.time_scale / scenario.available_count
         self._heap = [Slot(self._start_time + slot_seconds * i, i) for i in slot_indices]
         self._heap_changed = asyncio.Event()
+        # Each ends one check-in that the server holds.
+        self._hold_timeouts: set[asyncio.Timeout] = set()
         self.is_stopping = False
 
     def stop(self) -> None:
         """Start no further check-ins. `run` returns once the active phones have finished."""
         self.is_stopping = True
+        for timeout in self._hold_timeouts:
+            if not timeout.expired():
+                timeout.reschedule(0)
         self._heap_changed.set()
 
     async def run(self) -> None:
@@ -177,7 +189,7 @@ class Scheduler:
             end_session()
             return_slot()
 
-        while reply := await self._check_in(slot, phone, client):
+        while reply := await self._check_in(slot, phone, client, participation):
             if isinstance(reply, Pending):
                 continue
             slot.wake_time = client.next_check_in_time
@@ -207,16 +219,23 @@ class Scheduler:
         return slot.wake_time < end_time and not self._task_permits.locked()
 
     async def _check_in(
-        self, slot: Slot, phone: Phone, client: AsyncDeviceClient
+        self,
+        slot: Slot,
+        phone: Phone,
+        client: AsyncDeviceClient,
+        participation: Participation | None,
     ) -> CheckInReply | None:
         """Return None after a failure. An invited phone retries instead, and keeps its prefetch."""
         while not self.is_stopping:
             await asyncio.sleep(client.next_check_in_time - time.monotonic())
+            if self.is_stopping:
+                break
             self.counters.check_in_count += 1
             try:
-                return await client.check_in(
-                    can_evaluate=self._context.can_evaluate, can_prefetch=phone.can_prefetch
-                )
+                return await self._send_check_in(phone, client, participation)
+            except TimeoutError:
+                if participation:
+                    await participation.check_departure()
             except RetryableError:
                 self.counters.failed_check_in_count += 1
                 if client.prefetch_state is None:
@@ -226,3 +245,21 @@ class Scheduler:
             finally:
                 slot.overload_backoff_seconds = client.check_in_sender.backoff_seconds
         return None
+
+    async def _send_check_in(
+        self, phone: Phone, client: AsyncDeviceClient, participation: Participation | None
+    ) -> CheckInReply:
+        """Raise `TimeoutError` if the phone leaves or the simulation stops before the reply."""
+        end_time = participation.get_disconnection_time() if participation else math.inf
+        seconds = max(0.0, end_time - time.monotonic()) + _TIMER_RESOLUTION_SECONDS
+        async with asyncio.timeout(None if math.isinf(seconds) else seconds) as timeout:
+            self._hold_timeouts.add(timeout)
+            try:
+                return await client.check_in(
+                    can_evaluate=self._context.can_evaluate,
+                    can_prefetch=phone.can_prefetch,
+                    # A phone that cannot prefetch stands for an app of an earlier release.
+                    hold_seconds=MAX_REQUESTED_HOLD_SECONDS if phone.can_prefetch else 0.0,
+                )
+            finally:
+                self._hold_timeouts.remove(timeout)
