@@ -3,6 +3,9 @@
 The event loop would serve every ready socket before anything else. With thousands of transfers
 that delays heartbeats and commits by seconds, and the node is declared dead. With a single queue,
 a check-in would wait behind every transfer, and a burst of check-ins would stall the transfers.
+
+A server with frequent events polls on a timer, since a wake-up for one event costs about as much
+as serving it (journal/event-batching.md).
 """
 
 import asyncio
@@ -20,6 +23,10 @@ _MIN_LONG_BATCH_SECONDS = 0.002
 _MAX_IDLE_ITERATION_SECONDS = 0.00006
 # A task that passes a result on needs a few short iterations.
 _MAX_IDLE_ITERATION_COUNT = 8
+# The pause after the queues have become empty. A phone's round trip takes about 80 ms.
+POLL_INTERVAL_SECONDS = 0.01
+# With fewer sockets, the next event probably waits for the reply to this one.
+MIN_POLLED_SOCKET_COUNT = 128
 
 
 class ReadyQueue:
@@ -60,18 +67,54 @@ class Scheduler:
         self._balance_seconds = 0.0
         self._is_serving = False
         self._started_at = 0.0
+        # The next poll, or None while the event loop watches the queues.
+        self._poll_handle: asyncio.Handle | None = None
+        self._is_closed = False
         self._loop = asyncio.get_running_loop()
-        for queue in (self.requests, self.transfers):
-            self._loop.add_reader(queue.epoll, self._dispatch_events)
+        self._add_readers()
 
     def close(self) -> None:
+        self._is_closed = True
+        if self._poll_handle:
+            self._poll_handle.cancel()
+        self._remove_readers()
+        self.requests.epoll.close()
+        self.transfers.epoll.close()
+
+    def _add_readers(self) -> None:
+        self._poll_handle = None
+        for queue in (self.requests, self.transfers):
+            self._loop.add_reader(queue.epoll, self._handle_readable_queue)
+
+    def _remove_readers(self) -> None:
         for queue in (self.requests, self.transfers):
             self._loop.remove_reader(queue.epoll)
-            queue.epoll.close()
 
-    def _dispatch_events(self) -> None:
+    def _has_many_sockets(self) -> bool:
+        count = len(self.requests.handlers) + len(self.transfers.handlers)
+        return count >= MIN_POLLED_SOCKET_COUNT
+
+    def _handle_readable_queue(self) -> None:
         if self._is_serving:
             return
+        is_frequent = time.perf_counter() - self._started_at < POLL_INTERVAL_SECONDS
+        if is_frequent and self._has_many_sockets():
+            self._remove_readers()
+            self._poll_handle = self._loop.call_soon(self._poll_queues, False)
+        else:
+            self._dispatch_events()
+
+    def _poll_queues(self, has_paused: bool) -> None:
+        if self._dispatch_events():
+            return
+        if has_paused or not self._has_many_sockets():
+            self._add_readers()
+        else:
+            delay = POLL_INTERVAL_SECONDS
+            self._poll_handle = self._loop.call_later(delay, self._poll_queues, True)
+
+    def _dispatch_events(self) -> bool:
+        """Start a batch, and return whether any socket was ready."""
         queue, other_queue = self.requests, self.transfers
         if self._balance_seconds > 0:
             queue, other_queue = other_queue, queue
@@ -79,12 +122,15 @@ class Scheduler:
             if queue is self.transfers:
                 self._balance_seconds = -_REQUEST_CREDIT_SECONDS
             queue, ready = other_queue, other_queue.poll_events()
+        if not ready:
+            return False
         self._is_serving, self._started_at = True, time.perf_counter()
         for descriptor, events in ready:
             if handler := queue.handlers.get(descriptor):
                 handler(events)
         # The handlers have only scheduled their tasks, which run before this callback.
         self._loop.call_soon(self._charge_queue, queue)
+        return True
 
     def _charge_queue(self, queue: ReadyQueue) -> None:
         now = time.perf_counter()
@@ -92,9 +138,10 @@ class Scheduler:
         cost_seconds = queue.cost_factor * elapsed_seconds
         balance_seconds = min(self._balance_seconds + cost_seconds, _MAX_BALANCE_SECONDS)
         self._balance_seconds = max(balance_seconds, -_REQUEST_CREDIT_SECONDS)
-        self._is_serving = elapsed_seconds > _MIN_LONG_BATCH_SECONDS
-        if self._is_serving:
+        if elapsed_seconds > _MIN_LONG_BATCH_SECONDS:
             self._loop.call_soon(self._yield_to_tasks, now, now + elapsed_seconds, 0)
+        else:
+            self._finish_batch()
 
     def _yield_to_tasks(self, previous_time: float, end_time: float, idle_count: int) -> None:
         """Start no batch until `end_time`, or until the loop's other tasks have nothing to do.
@@ -103,6 +150,12 @@ class Scheduler:
         """
         now = time.perf_counter()
         idle_count = idle_count + 1 if now - previous_time < _MAX_IDLE_ITERATION_SECONDS else 0
-        self._is_serving = now < end_time and idle_count < _MAX_IDLE_ITERATION_COUNT
-        if self._is_serving:
+        if now < end_time and idle_count < _MAX_IDLE_ITERATION_COUNT:
             self._loop.call_soon(self._yield_to_tasks, now, end_time, idle_count)
+        else:
+            self._finish_batch()
+
+    def _finish_batch(self) -> None:
+        self._is_serving = False
+        if self._poll_handle and not self._is_closed:
+            self._poll_handle = self._loop.call_soon(self._poll_queues, False)
