@@ -1,141 +1,162 @@
-"""Many phones check in at once over new TLS connections, as after an outage, during a round.
+"""A fleet as large as the running one arrives within a minute, and later leaves at once.
 
-The last line of the output is JSON. The phones of the storm have the released SDK's retry rule,
-unless `--max-backoff-seconds` raises its limit. The invited phones use the SDK itself.
+    python -m benchmarks.storm
+
+The job and the phones are those of `benchmarks.production`. The last line is JSON:
+
+- `max_round_ratio`: the longest time between two versions from the storm's start to the departure,
+  over the median time before the storm.
+- `departure_seconds`: the longest wait for any of the next versions after the departure. The first
+  of them alone would hide the cohorts that were invited ahead.
+
+A wait that reaches `--timeout-seconds` ends the run, and counts with that length.
 """
 
 import asyncio
-import math
-import random
+import contextlib
+import json
+import statistics
 import time
-from collections import Counter
-from typing import Annotated, Any
+from typing import Annotated
 
-import numpy as np
 import typer
+from msgspec import structs
+from threadpoolctl import threadpool_limits
 
-from benchmarks.command_line import FULL_PARAMETER_COUNT, report_summary
-from rookfl.cluster.local import LocalCluster
-from rookfl.protocol.errors import RetryableError
-from testkit.clusters import add_upload_listeners, restrict_cores, split_cores, start_cluster
-from testkit.job_configs import create_job_config
-from testkit.load import storm_load
-from testkit.load.driver import start_job
-from testkit.load.phones import JOB_ID, Behavior, create_phones, split_phones
-from testkit.load.storm_load import Storm
+from benchmarks.command_line import (
+    DEFAULT_AGGREGATOR_COUNT,
+    DEFAULT_LOAD_PROCESS_COUNT,
+    JobOption,
+    ScenarioOption,
+    parse_settings,
+    report_summary,
+)
+from rookfl.client.http.transport import HttpTransport
+from rookfl.core.config import JobConfig
+from rookfl.core.records.rounds import Phase
+from rookfl.simulator.counters import sum_counters
+from rookfl.simulator.devices.participation import Target
+from rookfl.simulator.model import Preset, create_model
+from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.simulation import Simulation
+from rookfl.tensors import encode_tensors
+from testkit.clusters import create_operator, start_cluster, verify_history
+from testkit.load.load_meter import LoadMeter
 
-_START_DELAY_SECONDS = 3.0
-# A short period fills the cohort quickly. A phone of the storm stops after its first answer.
-_PERIOD_SECONDS = 1.0
+_JOB_ID = "model"
+# The cohorts of the first rounds are invited together.
+_WARMUP_COUNT = 3
 
 
-async def measure_storm(
-    cluster: LocalCluster,
-    storm: Storm,
-    phone_count: int,
-    cohort_size: int,
-    parameter_count: int,
-    process_count: int,
-    load_cores: list[int],
-) -> dict[str, Any]:
-    deadline_seconds = storm.duration_seconds + 2 * _START_DELAY_SECONDS
-    # Dropouts keep the round open, and the next selection closed, until the deadline.
-    dropout_count = cohort_size // 2
-    config = create_job_config(
-        cohort_size + dropout_count,
-        quorum=cohort_size // 2,
-        deadline_seconds=deadline_seconds,
-        check_in_period_seconds=_PERIOD_SECONDS,
-        selection_window_seconds=_PERIOD_SECONDS,
-        max_version=1,
+class VersionFollower:
+    """Times the job's versions. After a timeout, each call returns at once."""
+
+    def __init__(self, operator, timeout_seconds):
+        self.version = 0
+        self.has_stalled = False
+        self.abandoned_round_ids = set()
+        self._operator, self._timeout_seconds = operator, timeout_seconds
+
+    async def time_versions(self, phase, min_count, min_seconds=0.0):
+        """Return the seconds of each wait for a version, until both minima are reached."""
+        waits, started_at = [], time.monotonic()
+        while not self.has_stalled and (len(waits) < min_count or sum(waits) < min_seconds):
+            self.has_stalled = True
+            with contextlib.suppress(TimeoutError):
+                await self._operator.wait_for_version(
+                    _JOB_ID, self.version + 1, self._timeout_seconds
+                )
+                self.version, self.has_stalled = self.version + 1, False
+            waits.append(round(time.monotonic() - started_at - sum(waits), 2))
+            ended_rounds = (await self._operator.get_job(_JOB_ID)).ended_rounds
+            self.abandoned_round_ids |= {
+                round_.round_id for round_ in ended_rounds if round_.phase is not Phase.PUBLISHED
+            }
+            row = {"phase": phase, "version": self.version, "seconds": waits[-1]}
+            print(json.dumps(row), flush=True)
+        return waits
+
+
+def create_fleets(scenario, target, process_count, arrival_seconds):
+    """Return the running fleet and the storm, which have the even and the odd half of the slots."""
+    doubled = structs.replace(scenario, available_count=2 * scenario.available_count)
+    arriving = structs.replace(doubled, ramp_up_seconds=arrival_seconds * scenario.time_scale)
+    count = 2 * process_count
+    return (
+        Simulation(doubled, target, count, range(0, count, 2)),
+        Simulation(arriving, target, count, range(1, count, 2)),
     )
-    counts = {Behavior.UPLOAD: cohort_size, Behavior.DOWNLOAD_ONLY: dropout_count}
-    phones = create_phones(0, 1, counts)
-    batches = split_phones(phones, math.ceil(process_count / 4))
-    indices = random.Random(0).sample(range(phone_count), phone_count)
-    async with start_job(
-        cluster, config, parameter_count, process_count + len(batches), load_cores=load_cores
-    ) as job:
-        cohort = asyncio.gather(*(job.run_load(storm_load.run_cohort, storm, b) for b in batches))
-        while (await job.operator.get_job(JOB_ID)).active_round is None and not cohort.done():
-            await asyncio.wait([cohort], timeout=0.05)
-        start_at = time.monotonic() + _START_DELAY_SECONDS
-        start_cpu_seconds = job.meter.get_cpu_seconds()
-        results = await asyncio.gather(
-            *(
-                job.run_load(storm_load.run_storm, storm, indices[start::process_count], start_at)
-                for start in range(process_count)
-            )
-        )
-        cpu_seconds = job.meter.get_cpu_seconds() - start_cpu_seconds
-        elapsed_seconds = time.monotonic() - start_at
-        uploads = {key: value for batch in await cohort for key, value in batch.items()}
-        # The storm can clear long before the round's deadline.
-        remaining_seconds = start_at - _START_DELAY_SECONDS + deadline_seconds - time.monotonic()
-        try:
-            await job.operator.wait_for_version(JOB_ID, 1, max(15, remaining_seconds + 5))
-        except (RetryableError, TimeoutError):
-            is_published = False
-        else:
-            is_published = True
-        accepted = [phone for phone in phones if phone.update_id in uploads]
-        is_verified = is_published and await job.verify_versions({1: accepted})
 
-    outcomes = sum((result.outcomes for result in results), Counter())
-    answer_times = sorted(seconds for result in results for seconds in result.answer_times)
-    cleared_count = math.ceil(0.99 * phone_count)
+
+async def measure_storm(follower, fleet, storm, ramp_seconds, storm_seconds, round_count):
+    meters = [LoadMeter(simulation.get_process_ids) for simulation in (fleet, storm)]
+    async with asyncio.TaskGroup() as tasks:
+        fleet_tasks = [tasks.create_task(fleet.run())]
+        await follower.time_versions("ramp_up", _WARMUP_COUNT, ramp_seconds)
+        fleet_tasks.append(tasks.create_task(meters[0].sample_utilization()))
+        before = await follower.time_versions("before", round_count)
+        storm_tasks = [
+            tasks.create_task(item) for item in (storm.run(), meters[1].sample_utilization())
+        ]
+        during = await follower.time_versions("storm", 1, storm_seconds)
+        for task in storm_tasks:
+            task.cancel()
+        after = await follower.time_versions("departure", round_count)
+        for task in fleet_tasks:
+            task.cancel()
+    counters = sum_counters([fleet.get_counters(), storm.get_counters()])
+    failed_share = counters.failed_check_in_count / max(1, counters.check_in_count)
     return {
-        "answered_share": round(len(answer_times) / phone_count, 3),
-        "answers_per_second": round(len(answer_times) / elapsed_seconds),
-        "cleared_seconds": next((round(t, 1) for t in answer_times[cleared_count - 1 :]), None),
-        "outcomes": outcomes,
-        "busy_core_count": round(cpu_seconds / elapsed_seconds, 2),
-        "update_count": len(uploads),
-        "upload_seconds": np.percentile([*uploads.values()] or [0], [50, 99]).round(1).tolist(),
-        "published": is_published,
-        "verified": is_verified and outcomes["wrong"] == 0,
-    }
+        "round_seconds": statistics.median(before) if before else None,
+        "max_round_ratio": round(max(during) / statistics.median(before), 2) if during else None,
+        "departure_seconds": max(after, default=None),
+        "has_stalled": follower.has_stalled,
+        "abandoned_count": len(follower.abandoned_round_ids),
+        "storm_connection_count": storm.get_counters().connection_count,
+        "failed_check_in_percent": round(100 * failed_share, 3),
+    } | max(meters, key=lambda meter: meter.peak_utilization).summarize_load()
 
 
 def run_benchmark(
-    phone_count: Annotated[int, typer.Option(min=10)] = 60_000,
-    ramp_seconds: Annotated[float, typer.Option(min=0, help="All arrive in this time.")] = 15,
-    duration_seconds: Annotated[float, typer.Option(min=5, help="The round's deadline.")] = 80,
-    max_backoff_seconds: Annotated[float, typer.Option(min=1)] = 8,
-    key_exchange_group: Annotated[
-        str | None, typer.Option(help="Such as X25519. The default is the system's.")
-    ] = None,
-    has_upload_listeners: Annotated[bool, typer.Option("--upload-listeners")] = False,
-    has_late_downloads: Annotated[
-        bool,
-        typer.Option(
-            "--late-downloads", help="Download on a new connection, as part of the upload's time."
-        ),
-    ] = False,
-    has_shared_address: Annotated[
-        bool, typer.Option("--shared-address", help="The storm has the invited phones' address.")
-    ] = False,
-    aggregator_count: Annotated[int, typer.Option(min=2)] = 2,
-    server_core_count: Annotated[int, typer.Option(min=1)] = 4,
-    cohort_size: Annotated[int, typer.Option(min=10, help="Without the dropouts.")] = 500,
-    parameter_count: Annotated[int, typer.Option(min=1024)] = FULL_PARAMETER_COUNT,
+    arrival_seconds: Annotated[float, typer.Option(min=0.1)] = 60,
+    stay_seconds: Annotated[float, typer.Option(min=0, help="From the last arrival.")] = 30,
+    round_count: Annotated[
+        int, typer.Option("--rounds", min=1, help="Before the storm, and after the departure.")
+    ] = 5,
+    timeout_seconds: Annotated[float, typer.Option(min=1)] = 180,
+    aggregator_count: Annotated[int, typer.Option(min=2)] = DEFAULT_AGGREGATOR_COUNT,
+    process_count: Annotated[
+        int, typer.Option(min=1, help="For each of the two fleets.")
+    ] = DEFAULT_LOAD_PROCESS_COUNT,
+    preset: Preset = "large",
+    job_settings: JobOption = "",
+    scenario_settings: ScenarioOption = "",
 ) -> None:
-    """Measure how soon the storm is answered, and whether the round survives it."""
-    storm = Storm(
-        ramp_seconds,
-        duration_seconds,
-        max_backoff_seconds,
-        key_exchange_group,
-        has_late_downloads,
-        has_shared_address,
-    )
-    server_cores, load_cores = split_cores(server_core_count)
-    with start_cluster(aggregator_count, True, server_cores) as cluster:
-        if has_upload_listeners:
-            with restrict_cores(server_cores):
-                add_upload_listeners(cluster)
-        sizes = phone_count, cohort_size, parameter_count, len(load_cores)
-        summary = asyncio.run(measure_storm(cluster, storm, *sizes, load_cores))
+    """Time the rounds before the storm, during it, and after its phones have left."""
+    threadpool_limits(1)
+    config = parse_settings(job_settings, JobConfig)
+    scenario = parse_settings(scenario_settings, Scenario, deltas="synthetic")
+    model = encode_tensors(create_model(preset, scenario.seed))
+
+    async def measure_job(cluster):
+        target = Target(cluster.device_urls, _JOB_ID, cluster.device_key, cluster.ca_file)
+        async with HttpTransport(cluster.ca_file) as transport:
+            operator = create_operator(cluster, transport)
+            await operator.create_job(_JOB_ID, config, model)
+            follower = VersionFollower(operator, timeout_seconds)
+            summary = await measure_storm(
+                follower,
+                *create_fleets(scenario, target, process_count, arrival_seconds),
+                scenario.ramp_up_seconds / scenario.time_scale,
+                arrival_seconds + stay_seconds,
+                round_count,
+            )
+            await operator.stop_job(_JOB_ID)
+            is_verified = await verify_history(operator, _JOB_ID, follower.version)
+        return summary | {"verified": is_verified}
+
+    with start_cluster(aggregator_count, use_tls=True) as cluster:
+        summary = asyncio.run(measure_job(cluster))
     report_summary(summary)
 
 

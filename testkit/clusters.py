@@ -53,6 +53,16 @@ def create_operator(cluster: ClusterDirectory, transport: Transport) -> Operator
     return OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
 
 
+async def verify_history(operator: OperatorClient, job_id: str, latest_version: int) -> bool:
+    """Return whether every version up to `latest_version` can be derived again."""
+    blob_cache: dict[str, bytes] = {}
+    results = [
+        await operator.verify_version(job_id, version, blob_cache)
+        for version in range(1, latest_version + 1)
+    ]
+    return all(result.is_rederived for result in results)
+
+
 def add_upload_listeners(cluster: LocalCluster) -> None:
     """Restart each aggregator with an `upload_listener`."""
     for name in cluster.aggregator_names:

@@ -41,7 +41,7 @@ from rookfl.simulator.model import Preset, create_model
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
-from testkit.clusters import create_operator, start_cluster
+from testkit.clusters import create_operator, start_cluster, verify_history
 from testkit.job_configs import ROUND_TIMEOUT_SECONDS
 from testkit.load.load_meter import LoadMeter
 from testkit.load.server_meter import ServerMeter
@@ -135,11 +135,7 @@ async def measure_rounds(cluster, config, model, scenario, process_count, round_
                 task.cancel()
         peak_sizes = meter.get_peak_memory_by_role()
         await operator.stop_job(_JOB_ID)
-        blob_cache = {}
-        results = [
-            await operator.verify_version(_JOB_ID, version, blob_cache)
-            for version in range(1, versions.stop)
-        ]
+        is_verified = await verify_history(operator, _JOB_ID, versions[-1])
     # The round during which the last phone arrives is in neither range.
     arrival_versions = range(_WARMUP_COUNT + 1, versions.start - 1)
     return (
@@ -148,7 +144,7 @@ async def measure_rounds(cluster, config, model, scenario, process_count, round_
         | {f"{role}_memory_bytes": size for role, size in peak_sizes.items()}
         | {"peak_memory_bytes": meter.peak_memory_bytes}
         | load_meter.summarize_load()
-        | {"verified": all(result.is_rederived for result in results)}
+        | {"verified": is_verified}
     )
 
 

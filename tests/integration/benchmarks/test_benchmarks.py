@@ -148,12 +148,17 @@ def test_production_rounds_are_verified_and_exceed_their_floor(run_benchmark):
     assert 10**7 < summary["aggregator_memory_bytes"] < summary["peak_memory_bytes"]
 
 
-def test_storm_is_answered_during_a_round(run_benchmark):
-    storm = "--phone-count 40 --ramp-seconds 1 --duration-seconds 5"
-    _, summary = run_benchmark("storm", f"{storm} --cohort-size 10 --parameter-count 50000")
+def test_storm_arrives_and_leaves_between_timed_rounds(run_benchmark):
+    scenario = "available_count=60\nramp_up_seconds=1\ntime_scale=10"
+    settings = f"--job 'cohort_size=12\nquorum=2\ndeadline_seconds=10' --scenario '{scenario}'"
+    sizes = "--rounds 1 --preset small --aggregator-count 2 --process-count 1"
+    storm = "--arrival-seconds 1 --stay-seconds 2"
+    lines, summary = run_benchmark("storm", f"{settings} {sizes} {storm}")
 
-    assert summary["outcomes"]["correct"] > 0
-    assert summary["published"]
+    assert {json.loads(line)["phase"] for line in lines} >= {"before", "storm", "departure"}
+    assert summary["storm_connection_count"] > 0
+    assert min(summary["max_round_ratio"], summary["departure_seconds"]) > 0
+    assert not summary["has_stalled"]
 
 
 def test_endurance_abandons_every_tenth_round(run_benchmark):

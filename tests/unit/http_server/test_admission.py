@@ -355,3 +355,18 @@ async def test_requests_go_first_for_half_a_second_after_transfers_were_idle(mon
                 await asyncio.sleep(0)
     assert turns.index("transfers") == pytest.approx(500, abs=5)
     assert turns[500:].count("transfers") == pytest.approx(1000, abs=5)
+
+
+async def test_busy_server_polls_on_a_timer_and_stops_when_it_is_idle(monkeypatch):
+    monkeypatch.setattr("rookfl.http_server.scheduler.MIN_POLLED_SOCKET_COUNT", 20)
+    monkeypatch.setattr("rookfl.http_server.scheduler.POLL_INTERVAL_SECONDS", 0.5)
+    async with start_server(handle_request) as server:
+        clients = [await server.connect() for _ in range(20)]
+        await wait_until(lambda: len(server.table.connections) == 20)
+        scheduler = next(iter(server.table.connections)).stream._scheduler
+        for _ in range(3):
+            responses = await asyncio.gather(*(send_request(client, "/") for client in clients))
+            assert {response[0] for response in responses} == {200}
+        assert scheduler._poll_handle is not None
+        await wait_until(lambda: scheduler._poll_handle is None)
+        assert (await send_request(clients[0], "/"))[0] == 200

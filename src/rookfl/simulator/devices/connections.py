@@ -4,7 +4,7 @@ from collections.abc import AsyncIterable, AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import replace
 
-from rookfl.client.http.transport import Request, Response, Transport, TransportError
+from rookfl.client.http.transport import Request, Response, Transport
 from rookfl.protocol.device import CHECK_IN_PATH
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.devices.clock import PhoneClock
@@ -31,21 +31,18 @@ class Connections:
         self._handshake_seconds = (1 + has_tls) * round_trip_seconds
         self._pending_handshake_count = 0
         self._counters = counters
-        self._is_closed = False
 
     async def __aenter__(self) -> None:
         self._transport = await self._pool.__aenter__()
 
     async def __aexit__(self, *_: object) -> None:
-        self._is_closed = True
         await self._pool.__aexit__(None, None, None)
+        # The pool refers to this object.
+        del self._pool, self._transport
 
     @asynccontextmanager
     async def send_request(self, request: Request) -> AsyncIterator[Response]:
         await self.clock.sleep(self._round_trip_seconds / 2)
-        # The phones of a process share their outage probes, which can outlive the sending phone.
-        if self._is_closed:
-            raise TransportError(f"{request.url}: the phone has closed its connections")
         self._counters.request_count += 1
         async with self._transport.send_request(request) as response:
             # The server may have held a check-in, and a round starts with its reply.

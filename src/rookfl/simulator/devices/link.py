@@ -69,6 +69,10 @@ class Link:
             ]
         )
 
+    def end_round(self) -> None:
+        """Release `drop_out`, whose owner refers to the link, without a garbage collection."""
+        vars(self).pop("_drop_out", None)
+
     def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
         if request.method == "PUT":
             return self._send_upload(request)

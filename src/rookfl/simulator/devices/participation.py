@@ -118,7 +118,7 @@ class ProcessContext:
 
 
 class Participation:
-    """A phone in the cohort of one round. `on_dropout` is called at the moment that it vanishes."""
+    """A phone in the cohort of one round. `on_dropout` gets `round_key` when the phone vanishes."""
 
     def __init__(
         self,
@@ -128,7 +128,7 @@ class Participation:
         link: Link,
         reply: Invitation | Assignment,
         size_ratio: float,
-        on_dropout: Callable[[], None],
+        on_dropout: Callable[[str, int], None],
     ) -> None:
         self.round_key = reply.job_id, reply.round_id
         self._context, self._counters = context, context.counters
@@ -254,7 +254,7 @@ class Participation:
         assert self._behavior.dropout is not None
         is_silent = self._behavior.dropout.is_silent
         self._counters.dropouts[f"{phase}_{'silent' if is_silent else 'closed'}"] += 1
-        self._on_dropout()
+        self._on_dropout(*self.round_key)
         if is_silent:
             await asyncio.sleep(self._dropout_config.silent_seconds / self._time_scale)
         raise DropoutError

@@ -157,6 +157,8 @@ class Scheduler:
                 if error.code != ErrorCode.JOB_FINISHED:
                     raise
                 self.stop()
+            finally:
+                link.end_round()
 
     async def _follow_replies(
         self, slot: Slot, phone: Phone, link: Link, return_slot: Callable[[], None]
@@ -173,10 +175,8 @@ class Scheduler:
         def create_client(job_id: str) -> AsyncDeviceClient:
             return replace(self._target, job_id=job_id).create_client(phone, link)
 
-        def end_session() -> None:
+        def end_session(job_id: str, round_id: int) -> None:
             """A phone takes part once per session, so later rounds get new phones."""
-            assert participation is not None
-            job_id, round_id = participation.round_key
             slot.highest_version, slot.session_end_time = client.highest_version, time.monotonic()
             slot.report_history = history
             if job_id == client.job_id:
@@ -185,8 +185,8 @@ class Scheduler:
                 round_ids = client.routed_round_ids
                 slot.routed_round_ids = client.other_jobs.add_round_id(round_ids, job_id, round_id)
 
-        def handle_dropout() -> None:
-            end_session()
+        def handle_dropout(job_id: str, round_id: int) -> None:
+            end_session(job_id, round_id)
             return_slot()
 
         while reply := await self._check_in(slot, phone, client, participation):
@@ -210,7 +210,7 @@ class Scheduler:
                 await participation.prepare_round(reply)
             else:
                 await participation.complete_assignment(reply)
-                end_session()
+                end_session(*participation.round_key)
                 return
 
     def _keeps_connections(self, slot: Slot) -> bool:
