@@ -1,1 +1,1 @@
-"""Searches the default optimizer's constants on a GPU (journal/optimizer-search.md)."""
+"""Searches the default optimizer's constants on a GPU."""

@@ -51,7 +51,9 @@ def score_arms(task, arms, seed, scored_rounds):
     optimizer, model, scores = BatchedOptimizer(arms, task.create_model(generator)), {}, []
     for number in range(1, max(scored_rounds) + 1):
         parent, model = model, optimizer.mix_model()
-        copies = {n: create_variants(x, parent.get(n), optimizer.settings) for n, x in model.items()}
+        copies = {
+            n: create_variants(x, parent.get(n), optimizer.settings) for n, x in model.items()
+        }
         optimizer.apply_gradients(*task.compute_gradients(copies, generator))
         if number in scored_rounds:
             scores.append(task.compute_accuracies(optimizer.mix_model(is_published=True)))
@@ -83,7 +85,9 @@ def search_settings(directory, stage):
             for row in points
         ]
         seed = int(generator.integers(1000, 10**9))
-        scores = np.array([score_arms(t, [*arms, {}], seed, TASKS[t.name][0]) for t in tasks]).mean(2)
+        scores = np.array([score_arms(t, [*arms, {}], seed, TASKS[t.name][0]) for t in tasks]).mean(
+            2
+        )
         gains = (scores[:, :-1] - scores[:, -1:]).T
         units = gains / [unit for _, unit in TASKS.values()]
         # A loss against format 5 counts twice.

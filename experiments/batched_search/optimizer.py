@@ -81,7 +81,9 @@ def split_blocks(matrix):
 
 
 def multiply_blocks(matrix, blocks):
-    return (split_blocks(matrix) @ blocks.float()).transpose(1, 2).flatten(2)[..., : matrix.shape[2]]
+    return (
+        (split_blocks(matrix) @ blocks.float()).transpose(1, 2).flatten(2)[..., : matrix.shape[2]]
+    )
 
 
 def correlate_blocks(left, right):
@@ -163,7 +165,9 @@ class BatchedOptimizer:
         rate = rate.where(loss <= self._max_loss, rate.minimum(previous / 2))
         self._max_loss = self._max_loss.maximum(loss)
         progress = (self._age / settings.decay_rounds).clamp(max=9)
-        fraction = (1 - progress).maximum(settings.tail_rate_fraction / progress.clamp(min=1) ** 0.5)
+        fraction = (1 - progress).maximum(
+            settings.tail_rate_fraction / progress.clamp(min=1) ** 0.5
+        )
         scheduled = settings.learning_rate * fraction / math.sqrt(1 + 250 / count)
         rate = settings.first_fraction * scheduled if self.step_number == 1 else rate
         self.rate = rate.clamp(min=0.015).minimum(scheduled)

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.core.optimizers.preconditioner import TINY
+from rookfl.core.optimizers.threads import map_row_ranges
 from rookfl.core.optimizers.whitening import (
     Matrix,
     compute_rms,
@@ -69,12 +70,12 @@ def estimate_penalty(
     max_amount = _MAX_PENALTY_RATIO * compute_rms(delta)
     limits = max_amount, max_amount / (rms + TINY), rms, grid_error
     for layout in layouts:
-        rows = _copy_slices(delta, layout), _copy_slices(parameters, layout)
-        fits, shares, *results = _fit_slices(*rows, *limits)
+        fits, shares, *results = _fit_layout(delta, parameters, layout, limits)
         statistics.append(results)
         if shares.any():
             best, shares = _view_slices(best_shares, layout), shares[:, None, None]
-            np.copyto(_view_slices(penalty, layout), fits.reshape(best.shape), where=shares > best)
+            fitted = np.concatenate(fits).reshape(best.shape)
+            np.copyto(_view_slices(penalty, layout), fitted, where=shares > best)
             np.maximum(best, shares, out=best)
 
     # Neither rounding nor sampling flips a sign, so an unused slice only shrinks.
@@ -98,6 +99,19 @@ def estimate_penalty(
         indices = indices[shrinking >= (1 if is_one_sided else MIN_SLICE_SIZE)]
         _view_slices(penalty, layout)[indices] = _view_slices(delta, layout)[indices]
     return penalty
+
+
+def _fit_layout(
+    delta: Array, parameters: Array, layout: tuple[int, int, int], limits: tuple[float, ...]
+) -> tuple[Any, ...]:
+    """Like `_fit_slices`, but the fits are in several parts, since they are rarely used."""
+
+    def fit_rows(rows: slice) -> tuple[Array, ...]:
+        return _fit_slices(*(_copy_slices(x, layout, rows) for x in (delta, parameters)), *limits)
+
+    parts = map_row_ranges(fit_rows, (layout[1], layout[0] * layout[2]))
+    fits, *results = zip(*parts, strict=True)
+    return fits, *map(np.concatenate, results)
 
 
 def _list_layouts(shape: tuple[int, ...]) -> list[tuple[int, int, int]]:

@@ -6,27 +6,28 @@ stored stacked, and padded with zeros. journal/two-sided-preconditioner.md has t
 
 import math
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
 
 import numpy as np
 
+from rookfl.core.optimizers.threads import map_in_threads, map_row_ranges, split_range
 from rookfl.core.optimizers.whitening import (
     BLOCK_SIZE,
     Matrix,
     compute_inner_product,
     invert_with_identity,
+    multiply_contiguous,
     multiply_matrices,
     multiply_transposed,
 )
+from rookfl.system.jit import lazy_numba as numba
 
 # Keeps 0 / 0 at 0. Every other divisor is many orders of magnitude larger.
 TINY = 1e-100
 
 _ROOT_TOLERANCE = 1e-10
 
-_MAX_THREAD_COUNT = 2
-_MIN_BLOCKS_PER_THREAD = 2
+# A function of a block takes as long as a pass over this many rows.
+_MAPPED_BLOCK_COST = 1024
 
 _GAIN_DECAY = 0.95
 # Limits the eigenvalues of a log gain to 1 / (2 * sqrt(this)).
@@ -46,17 +47,18 @@ def compute_correlations(left: Matrix, right: Matrix) -> Matrix:
         factor = size / (math.sqrt(first_square * second_square) + TINY)
         blocks[span, :size] = multiply_transposed(first, second) * factor
 
-    _run_blocks(compute_block, len(blocks))
+    _run_blocks(compute_block, len(blocks), len(left))
     return blocks
 
 
 def multiply_blocks(matrix: Matrix, blocks: Matrix) -> Matrix:
     product = np.empty(matrix.shape)
 
-    def multiply_block(span: slice, size: int) -> None:
-        product[:, span] = multiply_matrices(matrix[:, span], blocks[span, :size])
+    def multiply_rows(rows: slice) -> None:
+        for span, size in _split_columns(len(blocks)):
+            product[rows, span] = multiply_matrices(matrix[rows, span], blocks[span, :size])
 
-    _run_blocks(multiply_block, len(blocks))
+    map_row_ranges(multiply_rows, matrix.shape)
     return product
 
 
@@ -67,7 +69,7 @@ def multiply_row_blocks(matrix: Matrix, blocks: Matrix) -> Matrix:
     def multiply_block(span: slice, size: int) -> None:
         product[span] = multiply_matrices(blocks[span, :size].T, matrix[span])
 
-    _run_blocks(multiply_block, len(blocks))
+    _run_blocks(multiply_block, len(blocks), matrix.shape[1])
     return product
 
 
@@ -77,16 +79,17 @@ def map_blocks(function: Callable[..., Matrix], *arguments: Matrix) -> Matrix:
     def map_block(span: slice, size: int) -> None:
         result[span, :size] = function(*(blocks[span, :size].copy() for blocks in arguments))
 
-    _run_blocks(map_block, len(result))
+    _run_blocks(map_block, len(result), _MAPPED_BLOCK_COST)
     return result
 
 
+@numba.njit(nogil=True, cache=True)
 def compute_inverse_root(gram: Matrix, damping: float) -> Matrix:
     """Return `(gram + damping * identity) ** -0.5`, scaled to keep the norm of what it whitens.
 
     This is the coupled Newton-Schulz iteration, which needs only exactly rounded operations.
     """
-    root = identity = np.eye(len(gram))
+    root, identity = np.eye(len(gram)), np.eye(len(gram))
     remainder = gram + damping * identity
     norm = math.sqrt(compute_inner_product(remainder, remainder))
     remainder /= norm
@@ -95,8 +98,8 @@ def compute_inverse_root(gram: Matrix, damping: float) -> Matrix:
     while bound < 1 - _ROOT_TOLERANCE:
         square = 3 / (1 + bound + bound * bound)
         scale = math.sqrt(square) / 2
-        factor = scale * (3 * identity - square * multiply_matrices(root, remainder))
-        remainder, root = multiply_matrices(remainder, factor), multiply_matrices(factor, root)
+        factor = scale * (3 * identity - square * multiply_contiguous(root, remainder))
+        remainder, root = multiply_contiguous(remainder, factor), multiply_contiguous(factor, root)
         bound *= scale * (3 - square * bound * bound)
     return _normalize_multiplier(root, gram)
 
@@ -112,35 +115,27 @@ def advance_log_gain(log_gain: Matrix, correlation: Matrix, rate: float) -> Matr
     mean = math.fsum(correlation.diagonal()) / size
     change = (correlation + correlation.T) / 2 - mean * np.eye(size)
     log_gain = _GAIN_DECAY * log_gain + rate * change
-    square = multiply_matrices(log_gain, log_gain)
-    return multiply_matrices(log_gain, invert_with_identity(_GAIN_SATURATION * square))
+    square = multiply_contiguous(log_gain, log_gain)
+    return multiply_contiguous(log_gain, invert_with_identity(_GAIN_SATURATION * square))
 
 
 def compute_gain(log_gain: Matrix) -> Matrix:
     """Approximate the matrix exponential by `(identity + log_gain / 4) ** 4`."""
     factor = np.eye(len(log_gain)) + log_gain / 4
-    square = multiply_matrices(factor, factor)
-    return multiply_matrices(square, square)
+    square = multiply_contiguous(factor, factor)
+    return multiply_contiguous(square, square)
 
 
+@numba.njit(nogil=True, cache=True)
 def _normalize_multiplier(multiplier: Matrix, gram: Matrix) -> Matrix:
-    power = compute_inner_product(multiply_matrices(multiplier, gram), multiplier) / len(gram)
-    return multiplier / math.sqrt(abs(power) + TINY)
+    power = compute_inner_product(multiply_contiguous(multiplier, gram), multiplier) / len(gram)
+    normalized: Matrix = multiplier / math.sqrt(abs(power) + TINY)
+    return normalized
 
 
-def _run_blocks(function: Callable[[slice, int], None], column_count: int) -> None:
-    """The blocks are independent, so no result depends on the number of threads."""
+def _run_blocks(function: Callable[[slice, int], None], column_count: int, row_count: int) -> None:
     spans = _split_columns(column_count)
-
-    def run_share(index: int) -> None:
-        for span in spans[index::thread_count]:
-            function(*span)
-
-    thread_count = max(1, min(_MAX_THREAD_COUNT, len(spans) // _MIN_BLOCKS_PER_THREAD))
-    with ThreadPoolExecutor(thread_count) as executor:
-        results = executor.map(run_share, range(1, thread_count))
-        run_share(0)
-        list(results)
+    map_in_threads(lambda item: function(*item), spans, column_count * row_count)
 
 
 def _create_blocks(column_count: int) -> Matrix:
@@ -149,6 +144,5 @@ def _create_blocks(column_count: int) -> Matrix:
 
 def _split_columns(column_count: int) -> list[tuple[slice, int]]:
     """Return each block's columns and their number."""
-    block_count = -(-column_count // BLOCK_SIZE)
-    bounds = [index * column_count // block_count for index in range(block_count + 1)]
-    return [(slice(start, stop), stop - start) for start, stop in pairwise(bounds)]
+    spans = split_range(column_count, -(-column_count // BLOCK_SIZE))
+    return [(span, span.stop - span.start) for span in spans]

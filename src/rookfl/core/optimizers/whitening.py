@@ -107,6 +107,15 @@ def compute_row_powers(matrix: Matrix | NDArray[np.float32]) -> Matrix:
 
 
 @numba.njit(nogil=True, cache=True)
+def compute_column_powers(matrix: Matrix) -> NDArray[np.float64]:
+    totals = np.zeros(matrix.shape[1])
+    for row in range(matrix.shape[0]):
+        for column in range(matrix.shape[1]):
+            totals[column] += matrix[row, column] * matrix[row, column]
+    return totals / len(matrix)
+
+
+@numba.njit(nogil=True, cache=True)
 def compute_inner_product(left: Matrix, right: NDArray[Any]) -> float:
     total = 0.0
     for row in range(left.shape[0]):
@@ -146,10 +155,16 @@ def _add_product(result: Matrix, left: Matrix, right: Matrix) -> None:
                 sums[column] += factor * right[index, column]
 
 
-def multiply_matrices(left: Matrix, right: Matrix) -> Matrix:
+@numba.njit(nogil=True, cache=True)
+def multiply_contiguous(left: Matrix, right: Matrix) -> Matrix:
     product = np.zeros((len(left), right.shape[1]))
-    _add_product(product, np.ascontiguousarray(left), np.ascontiguousarray(right))
+    _add_product(product, left, right)
     return product
+
+
+def multiply_matrices(left: Matrix, right: Matrix) -> Matrix:
+    """Each other memory layout would need its own compilation."""
+    return multiply_contiguous(np.ascontiguousarray(left), np.ascontiguousarray(right))
 
 
 @numba.njit(nogil=True, cache=True)

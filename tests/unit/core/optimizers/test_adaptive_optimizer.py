@@ -1,4 +1,5 @@
 import hashlib
+import os
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.legacy.optimizers import adaptive as legacy_adaptive
 from rookfl.core.legacy.rules import get_rules
 from rookfl.core.optimizer_interface import StepInput
+from rookfl.core.optimizers import threads
 from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import encode_tensors, flatten_tensors, get_schema
@@ -122,3 +124,23 @@ def test_first_step_is_large_only_if_both_metrics_are_at_chance_level(accuracy, 
 )
 def test_optimizer_table_of_the_previous_release_is_accepted(table, expected):
     assert convert_job_config({"optimizer": table}) == JobConfig(optimizer=expected)
+
+
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_step_does_not_depend_on_the_thread_count(format_version, monkeypatch):
+    generator, optimizer = np.random.default_rng(0), create_format_optimizer(format_version, "int8")
+    shapes = {"bias": (70,), "kernel": (9, 10, 11), "table": (400, 12), "weight": (70, 150)}
+    model = {name: np.float32(generator.normal(size=shape)) for name, shape in shapes.items()}
+    values = flatten_tensors(model)
+    is_used = np.arange(values.size) % 1200 < 900
+    deltas = is_used * generator.normal(0, 1e-3, (3, values.size)) - 1e-5 * values
+
+    def encode_last_step(core_count):
+        monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(core_count))
+        state = {}
+        for number, delta in enumerate(deltas, 1):
+            step, state = optimizer.compute_step(StepInput(model, delta, state, number, 100.0))
+        return step.tobytes() + encode_tensors(state)
+
+    monkeypatch.setattr(threads, "_MIN_VALUES_PER_THREAD", 16)
+    assert encode_last_step(1) == encode_last_step(3) == encode_last_step(8)
