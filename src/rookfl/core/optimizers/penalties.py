@@ -107,7 +107,8 @@ def _fit_layout(
     """Like `_fit_slices`, but the fits are in several parts, since they are rarely used."""
 
     def fit_rows(rows: slice) -> tuple[Array, ...]:
-        return _fit_slices(*(_copy_slices(x, layout, rows) for x in (delta, parameters)), *limits)
+        changes, values = (_copy_slices(tensor, layout, rows) for tensor in (delta, parameters))
+        return _fit_slices(changes, values, *limits)
 
     parts = map_row_ranges(fit_rows, (layout[1], layout[0] * layout[2]))
     fits, *results = zip(*parts, strict=True)

@@ -17,7 +17,7 @@ from rookfl.core.optimizer_interface import (
     Vector,
 )
 from rookfl.core.optimizers import dispatch
-from rookfl.core.optimizers.whitened import convert_to_adaptive, scale_state
+from rookfl.core.optimizers.whitened import convert_to_adaptive, is_model_trained, scale_state
 from rookfl.core.privacy.optimizer import PrivateOptimizer
 from rookfl.core.records.evaluation import Evaluation
 from rookfl.core.records.manifest import Manifest
@@ -203,6 +203,7 @@ def add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
 def compile_optimizers() -> None:
     """Compile every loop now, so that no publication waits for the compiler."""
     model: Tensors = {"matrix": np.ones((9, 8), np.float32), "vector": np.ones(8, np.float32)}
+    is_model_trained(model)
     for optimizer in (
         dispatch.create_optimizer(AdaptiveConfig()),
         PrivateOptimizer(resolve_whitened_config(WhitenedConfig())),
