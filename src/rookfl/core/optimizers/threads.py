@@ -1,7 +1,5 @@
 """Runs independent parts of a step in threads. No result depends on their number."""
 
-import functools
-import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -13,11 +11,12 @@ Result = TypeVar("Result")
 _MAX_THREAD_COUNT = 8
 # Waking a thread takes as long as one pass over this many values.
 _MIN_VALUES_PER_THREAD = 2**17
+# Threads that were started for each call stayed on one core, and gained almost nothing.
+_EXECUTOR = ThreadPoolExecutor(_MAX_THREAD_COUNT - 1, "optimizer")
 
 
 def count_threads(value_count: int) -> int:
-    core_count = min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))
-    return max(1, min(core_count, value_count // _MIN_VALUES_PER_THREAD))
+    return max(1, min(_MAX_THREAD_COUNT, value_count // _MIN_VALUES_PER_THREAD))
 
 
 def map_in_threads(
@@ -35,20 +34,13 @@ def map_in_threads(
         for index, item in remaining:
             results[index] = function(item)
 
-    executor = _get_executor(os.getpid())
-    futures = [executor.submit(process_items) for _ in range(thread_count - 1)]
+    futures = [_EXECUTOR.submit(process_items) for _ in range(thread_count - 1)]
     # The caller waits only for threads that have started, so nested calls cannot deadlock.
     process_items()
     for future in futures:
         if not future.cancel():
             future.result()
     return [results[index] for index in range(len(items))]
-
-
-@functools.cache
-def _get_executor(_process_id: int) -> ThreadPoolExecutor:
-    """A forked process has none of its parent's threads."""
-    return ThreadPoolExecutor(_MAX_THREAD_COUNT, "optimizer")
 
 
 def split_range(length: int, part_count: int) -> list[slice]:

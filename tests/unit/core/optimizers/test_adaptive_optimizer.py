@@ -1,5 +1,4 @@
 import hashlib
-import os
 
 import numpy as np
 import pytest
@@ -135,8 +134,8 @@ def test_step_does_not_depend_on_the_thread_count(format_version, monkeypatch):
     is_used = np.arange(values.size) % 1200 < 900
     deltas = is_used * generator.normal(0, 1e-3, (3, values.size)) - 1e-5 * values
 
-    def encode_last_step(core_count):
-        monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(core_count))
+    def encode_last_step(thread_count):
+        monkeypatch.setattr(threads, "_MAX_THREAD_COUNT", thread_count)
         state = {}
         for number, delta in enumerate(deltas, 1):
             step, state = optimizer.compute_step(StepInput(model, delta, state, number, 100.0))
