@@ -16,7 +16,7 @@ from rookfl.core.aggregation.masked_updates import MaskedUpdate, SealedSeeds
 from rookfl.core.aggregation.metric_weights import correct_metrics, format_cell
 from rookfl.core.aggregation.outliers import BaseVector, measure_update
 from rookfl.core.aggregation.planning import compute_weight, estimate_work
-from rookfl.core.aggregation.sampled_rows import Delta, add_samples
+from rookfl.core.aggregation.sampled_rows import SAMPLE_BATCH_SIZE, Delta, add_samples
 from rookfl.core.aggregation.tensor_scales import list_exact_indices
 from rookfl.core.config import JobConfig
 from rookfl.core.outlier_verdicts import find_outlier_cause
@@ -202,7 +202,7 @@ class Accumulator:
             self._queued_exact[pseudonym] = plan.exact, config.fixed_point_bits
         add_metric_sums(self.metric_sums, metric_sums)
         queued_size = sum(delta.dense.content.size for _, delta in self._queued.values())
-        is_full = len(self._queued) >= kernels.MAX_BATCH_SIZE or queued_size >= self._queue_size
+        is_full = len(self._queued) >= SAMPLE_BATCH_SIZE or queued_size >= self._queue_size
         if is_full and not self._is_frozen:
             self.flush_updates()
 

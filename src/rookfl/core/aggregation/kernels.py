@@ -268,6 +268,21 @@ def _add_tile(
 
 
 @compile_loop
+def add_tile(
+    total: IntVector,
+    values: FloatVector,
+    coefficients: NDArray[np.int32],
+    scale: float,
+    weight: int,
+) -> np.int64:
+    """Add `weight * rint(values * scale)`, and return the unweighted checksum."""
+    # AVX2 multiplies 32-bit factors in one instruction, and 64-bit ones in six.
+    if weight < 2**31:
+        return _add_tile(total, values, coefficients, scale, np.int32(weight))
+    return _add_tile(total, values, coefficients, scale, np.int64(weight))
+
+
+@compile_loop
 def _add_tile_group(
     total: IntVector,
     tiles: tuple[FloatVector, ...],
@@ -330,13 +345,7 @@ def _add_batch(
                     checksums[index] = (checksums[index] + part) % CHECKSUM_MODULUS
             for index in range(grouped_count, weights.size):
                 values = _read_tile(contents[index], run, start, count, tile)
-                arguments = total_tile, values, coefficients, scales[index]
-                weight = weights[index]
-                # AVX2 multiplies 32-bit factors in one instruction, and 64-bit ones in six.
-                if weight < 2**31:
-                    checksum = _add_tile(*arguments, np.int32(weight))
-                else:
-                    checksum = _add_tile(*arguments, weight)
+                checksum = add_tile(total_tile, values, coefficients, scales[index], weights[index])
                 checksums[index] = (checksums[index] + checksum) % CHECKSUM_MODULUS
         run_start += run[0]
 

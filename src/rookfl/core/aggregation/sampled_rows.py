@@ -15,18 +15,21 @@ from rookfl.core.aggregation.kernels import (
     EncodedDelta,
     Layout,
     Norms,
+    add_tile,
     compile_loop,
     get_coefficient,
     read_segment,
-    round_value,
 )
 from rookfl.tensors import FloatVector, IntVector
 from rookfl.tensors.quantization import BLOCK_SIZE
 
 _SEGMENT_SIZE = 512
 _TILE_SIZE = _SEGMENT_SIZE + 2 * BLOCK_SIZE
+# The deltas of a batch share each row's coefficients and its cache misses (journal/upload-cost.md).
+SAMPLE_BATCH_SIZE = 32
 # Strided rows are added this many values and rows at a time, which fit in the L1 cache.
-_STRIDED_SEGMENT_SIZE, _STRIDED_ROW_COUNT = BLOCK_SIZE, 32
+_STRIDED_SEGMENT_SIZE, _STRIDED_ROW_COUNT = 256, 16
+_NO_ROW = 2**62
 
 
 class SampledRows(NamedTuple):
@@ -81,28 +84,55 @@ class SampledDelta(NamedTuple):
         )
 
 
+class _Batch(NamedTuple):
+    """The samples of one tensor in several deltas, each of which is a lane."""
+
+    contents: tuple[ByteVector, ...]
+    layouts: NDArray[np.int64]
+    # Each lane's ascending `SampledRows.starts`, then `_NO_ROW`.
+    starts: IntVector
+    # Each lane's first index in `starts`.
+    first_rows: IntVector
+    scales: NDArray[np.float64]
+    weights: IntVector
+
+
+# Each lane's next index in `starts` and its checksum, then a tile and a segment's coefficients.
+_Scratch = tuple[IntVector, IntVector, FloatVector, NDArray[np.int32]]
+
+
 def add_samples(
     total: IntVector, deltas: Sequence[Delta], scales: Sequence[float], weights: Sequence[int]
 ) -> list[int]:
     """Like `kernels.add_fixed_point`, for the sampled tensors of any number of deltas."""
-    checksums, tile = [0] * len(deltas), np.empty(_TILE_SIZE, np.float32)
-    strided_groups = defaultdict(list)
+    checksums, groups = [0] * len(deltas), defaultdict(list)
     for index, delta in enumerate(deltas):
-        for rows in delta.samples:
-            factors = float(scales[index]), weights[index]
-            arguments = total, *rows.values, rows.starts, rows.row_length, *factors, tile
-            if rows.stride == 1:
-                checksums[index] += _add_contiguous_rows(*arguments)
-            else:
-                strided_groups[rows.stride, rows.row_length].append((index, arguments))
-    # The padding spreads a column of the buffer over the cache's sets.
-    buffer = np.empty((_STRIDED_ROW_COUNT, _STRIDED_SEGMENT_SIZE + 16), np.int32)
-    # A strided row touches one cache line per value, so the deltas share each part of `total`.
-    for (stride, row_length), group in strided_groups.items():
-        for first in range(0, row_length, _STRIDED_SEGMENT_SIZE):
-            for index, arguments in group:
-                checksums[index] += _add_strided_segments(*arguments, stride, first, buffer)
-    return [checksum % CHECKSUM_MODULUS for checksum in checksums]
+        for position, rows in enumerate(delta.samples):
+            key = index // SAMPLE_BATCH_SIZE, position, rows.stride, rows.row_length
+            groups[key].append((index, rows))
+    for (*_, stride, row_length), group in groups.items():
+        indices, samples = zip(*group, strict=True)
+        # A tuple of another length would be compiled again.
+        padded = [samples[lane % len(group)] for lane in range(SAMPLE_BATCH_SIZE)]
+        batch = _Batch(
+            tuple(rows.values.content for rows in padded),
+            np.stack([rows.values.layout for rows in samples]),
+            np.concatenate([np.append(rows.starts, _NO_ROW) for rows in samples]),
+            np.cumsum([0, *(len(rows.starts) + 1 for rows in samples[:-1])]),
+            np.array([scales[index] for index in indices], np.float64),
+            np.array([weights[index] for index in indices], np.int64),
+        )
+        cursors, sums = batch.first_rows.copy(), np.zeros(len(group), np.int64)
+        scratch = cursors, sums, np.empty(_TILE_SIZE, np.float32), np.empty(_SEGMENT_SIZE, np.int32)
+        if stride == 1:
+            _add_contiguous_rows(total, batch, row_length, scratch)
+        else:
+            # The padding spreads a column of the buffer over the cache's sets.
+            buffer = np.zeros((_STRIDED_ROW_COUNT, _STRIDED_SEGMENT_SIZE + 8), np.int64)
+            _add_strided_rows(total, batch, row_length, scratch, stride, buffer)
+        for index, checksum in zip(indices, sums.tolist(), strict=True):
+            checksums[index] = (checksums[index] + checksum) % CHECKSUM_MODULUS
+    return checksums
 
 
 @compile_loop
@@ -153,61 +183,83 @@ def _sum_products(
 
 
 @compile_loop
-def _add_contiguous_rows(
-    total: IntVector,
-    content: ByteVector,
-    layout: Layout,
-    starts: IntVector,
-    row_length: int,
-    scale: float,
-    weight: int,
-    tile: FloatVector,
-) -> int:
-    checksum = 0
-    for row, start in enumerate(starts):
-        for first in range(0, row_length, _SEGMENT_SIZE):
-            count = min(_SEGMENT_SIZE, row_length - first)
-            values = read_segment(content, layout, row * row_length + first, count, tile)
-            targets, part = total[start + first :], np.int64(0)
-            for offset in range(values.size):
-                value = round_value(values[offset], scale)
-                targets[offset] += weight * value
-                part += value * get_coefficient(start + first + offset)
-            checksum = (checksum + int(part)) % CHECKSUM_MODULUS
-    return checksum
+def _advance_cursors(starts: IntVector, cursors: IntVector, start: int | np.int64) -> int:
+    """Skip the row at `start`, and return the start of the next row that any lane has."""
+    next_start = _NO_ROW
+    for lane in range(cursors.size):
+        cursors[lane] += starts[cursors[lane]] == start
+        next_start = min(next_start, starts[cursors[lane]])
+    return next_start
 
 
 @compile_loop
-def _add_strided_segments(
-    total: IntVector,
-    content: ByteVector,
-    layout: Layout,
-    starts: IntVector,
+def _add_segment(
+    targets: IntVector,
+    batch: _Batch,
     row_length: int,
-    scale: float,
-    weight: int,
-    tile: FloatVector,
+    scratch: _Scratch,
     stride: int,
+    start: int,
     first: int,
-    buffer: NDArray[np.int32],
-) -> int:
-    """Add one segment of every row, from the value at index `first`."""
-    checksum, count = 0, min(_STRIDED_SEGMENT_SIZE, row_length - first)
-    for first_row in range(0, len(starts), _STRIDED_ROW_COUNT):
-        group_starts = starts[first_row : first_row + _STRIDED_ROW_COUNT]
-        for row, start in enumerate(group_starts):
-            position = (first_row + row) * row_length + first
-            values = read_segment(content, layout, position, count, tile)
-            rounded, part = buffer[row], np.int64(0)
-            for offset in range(values.size):
-                rounded[offset] = value = round_value(values[offset], scale)
-                part += value * get_coefficient(start + (first + offset) * stride)
-            checksum = (checksum + int(part)) % CHECKSUM_MODULUS
-        for offset in range(count):
-            targets = total[(first + offset) * stride :]
-            for row in range(group_starts.size):
-                targets[np.uint64(group_starts[row])] += weight * buffer[row, offset]
-    return checksum
+    count: int,
+) -> None:
+    """Add `count` values from index `first` of the row at `start`, in the lanes that have it."""
+    cursors, checksums, tile, coefficients = scratch
+    for offset in range(count):
+        coefficients[offset] = get_coefficient(start + (first + offset) * stride)
+    for lane in range(cursors.size):
+        if batch.starts[cursors[lane]] == start:
+            position = (cursors[lane] - batch.first_rows[lane]) * row_length + first
+            values = read_segment(batch.contents[lane], batch.layouts[lane], position, count, tile)
+            checksum = add_tile(
+                targets, values, coefficients, batch.scales[lane], batch.weights[lane]
+            )
+            checksums[lane] = (checksums[lane] + checksum) % CHECKSUM_MODULUS
+
+
+@compile_loop
+def _add_contiguous_rows(
+    total: IntVector, batch: _Batch, row_length: int, scratch: _Scratch
+) -> None:
+    start = _advance_cursors(batch.starts, scratch[0], np.int64(-1))
+    while start != _NO_ROW:
+        for first in range(0, row_length, _SEGMENT_SIZE):
+            count = min(_SEGMENT_SIZE, row_length - first)
+            _add_segment(total[start + first :], batch, row_length, scratch, 1, start, first, count)
+        start = _advance_cursors(batch.starts, scratch[0], start)
+
+
+@compile_loop
+def _add_strided_rows(
+    total: IntVector,
+    batch: _Batch,
+    row_length: int,
+    scratch: _Scratch,
+    stride: int,
+    buffer: NDArray[np.int64],
+) -> None:
+    """A strided row touches one cache line per value, so adjacent rows are summed in `buffer`."""
+    cursors = scratch[0]
+    for first in range(0, row_length, _STRIDED_SEGMENT_SIZE):
+        count = min(_STRIDED_SEGMENT_SIZE, row_length - first)
+        for lane in range(cursors.size):
+            cursors[lane] = batch.first_rows[lane]
+        start = _advance_cursors(batch.starts, cursors, np.int64(-1))
+        while start != _NO_ROW:
+            lowest, row_count = start, 0
+            while start < lowest + _STRIDED_ROW_COUNT:
+                _add_segment(
+                    buffer[start - lowest], batch, row_length, scratch, stride, start, first, count
+                )
+                row_count = start - lowest + 1
+                start = _advance_cursors(batch.starts, cursors, start)
+            for offset in range(count):
+                targets = total[lowest + (first + offset) * stride :]
+                for row in range(row_count):
+                    targets[row] += buffer[row, offset]
+            for row in range(row_count):
+                for offset in range(count):
+                    buffer[row, offset] = 0
 
 
 def compile_kernels() -> None:
