@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 
 import msgspec
 import pytest
@@ -56,6 +57,24 @@ def test_leader_sends_no_blob_without_a_fault(monkeypatch):
     versions = record_stored_versions(monkeypatch)
     assert {CloseShard, StoreVersion} <= publish_versions(monkeypatch, keep_reply)
     assert versions == []
+
+
+@pytest.mark.parametrize("is_follower_slow", [False, True])
+def test_only_a_majority_derives_unless_one_of_it_is_slow(monkeypatch, is_follower_slow):
+    derive, names = VersionDeriver._run_derivation, defaultdict(set)
+
+    async def record_derivation(deriver, job, *arguments):
+        view = deriver._view
+        names[job.latest.version + 1].add(view.node.name)
+        if is_follower_slow and view.node == view.snapshot.rank_coordinators(job.job_id)[1]:
+            await asyncio.sleep(3)
+        return await derive(deriver, job, *arguments)
+
+    monkeypatch.setattr(VersionDeriver, "_run_derivation", record_derivation)
+    versions = record_stored_versions(monkeypatch)
+    publish_versions(monkeypatch, keep_reply)
+    assert [len(names[n]) for n in (1, 2, 3)] == ([2, 3, 3] if is_follower_slow else [2, 2, 2])
+    assert set(versions) == ({1} if is_follower_slow else set())
 
 
 async def report_other_digest(request, reply):

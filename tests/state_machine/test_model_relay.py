@@ -35,7 +35,8 @@ def test_coordinator_is_asked_only_if_the_relay_fails(fault):
         async with asyncio.timeout(1):
             content = await client.service.models.load_published_model(JOB_ID, digest)
         assert compute_digest(content) == digest
-        assert ((client.name, "coordinator-0") in links) == bool(fault)
+        targets = {target for source, target in links if source == client.name}
+        assert any(target.startswith("coordinator") for target in targets) == bool(fault)
 
     run_scenario(check_cluster)
 

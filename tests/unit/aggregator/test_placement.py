@@ -39,7 +39,7 @@ def test_replicas_are_spread_evenly(domains, max_count):
     assert max(replica_counts.values()) == max_count
 
 
-def test_each_domain_fetches_a_model_once_and_from_another_coordinator():
+def test_each_domain_fetches_a_model_once_from_a_coordinator_that_derives_it():
     snapshot = create_snapshot("aaabbbccc")
     source_counts = Counter()
     for node in snapshot.get_ready_nodes("aggregator").values():
@@ -47,7 +47,8 @@ def test_each_domain_fetches_a_model_once_and_from_another_coordinator():
         assert set(snapshot.get_coordinators()) <= set(sources)
         assert sources[0].role == "coordinator" or sources[0].failure_domain == node.failure_domain
         source_counts[sources[0]] += 1
-    assert [source_counts[node] for node in snapshot.get_coordinators()] == [1, 1, 1]
+    # Only a majority derives a version.
+    assert [source_counts[node] for node in snapshot.rank_coordinators("job")] == [1, 2, 0]
 
 
 def test_dead_node_is_not_the_first_source_of_a_model():

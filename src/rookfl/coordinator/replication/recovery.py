@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import partial
 
 import msgspec
@@ -20,6 +20,7 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import RetainedBlobs
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
+from rookfl.storage.hedging import call_all
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.version_recovery import VersionRecovery
 from rookfl.storage.state.versions import (
@@ -35,6 +36,8 @@ from rookfl.system.tasks import start_task
 logger = logging.getLogger(__name__)
 
 _MAX_RETRY_SECONDS = 1.0
+# A coordinator fetches every version that it has not derived, often from another region.
+_CONCURRENT_JOB_COUNT = 4
 _PROGRESS_INTERVAL_SECONDS = 10.0
 _DISK_CHECK_SECONDS = 1.0
 _VERIFICATION_LIFETIME_SECONDS = 60.0
@@ -145,9 +148,9 @@ class BlobRecovery:
             if self._loop.time() >= self._next_disk_check_at:
                 await self._check_disk()
             job_ids, self._changed_job_ids = self._changed_job_ids, set()
-            for job_id in sorted(job_ids | failures.keys()):
-                if job_id not in failures or self._loop.time() >= failures[job_id].retry_at:
-                    await self._catch_up_job(job_id)
+            queue = iter(sorted(job_ids | failures.keys()))
+            if job_ids or failures:
+                await call_all(self._catch_up_jobs, [queue] * _CONCURRENT_JOB_COUNT)
             # An error of this node that is specific to one job must not stop the other jobs.
             is_specific = view.status.is_disk_low or len(failures) < len(view.snapshot.jobs)
             if view.status.accepts_work or not all(
@@ -158,6 +161,11 @@ class BlobRecovery:
             identity = self._disk_identity
             await self._check_disk()
             view.status.accepts_work = identity == self._disk_identity
+
+    async def _catch_up_jobs(self, job_ids: Iterator[str]) -> None:
+        for job_id in job_ids:
+            if job_id not in self._failures or self._loop.time() >= self._failures[job_id].retry_at:
+                await self._catch_up_job(job_id)
 
     async def _catch_up_job(self, job_id: str) -> None:
         started_at, previous = self._loop.time(), self._failures.pop(job_id, None)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Iterable, Mapping
 from functools import partial
 
@@ -29,6 +30,9 @@ from rookfl.tensors import Buffer
 
 logger = logging.getLogger(__name__)
 
+# For this long after a slow publication, every coordinator derives, and the fastest ones count.
+_LATENESS_SECONDS = 60.0
+
 # By coordinator name: the reply to `StoreVersion`.
 Confirmations = Mapping[str, asyncio.Task[StoredVersion]]
 
@@ -50,6 +54,8 @@ class BlobReplicator:
         self._transport = transport
         self._store = store
         self._configured_urls = coordinator_urls
+        # The local time at which a majority without any spare coordinator was last slow.
+        self._late_at = -math.inf
 
     @property
     def _coordinator_urls(self) -> dict[str, str]:
@@ -99,9 +105,8 @@ class BlobReplicator:
         return dict(await call_all(read_item, list(digests)))
 
     async def fetch_blob(self, blob_id: BlobId) -> bytes:
-        others = [
-            node for node in self._view.snapshot.get_coordinators() if node != self._view.node
-        ]
+        others = self._view.snapshot.rank_coordinators(blob_id.job_id)
+        others = [node for node in others if node != self._view.node]
         return await fetch_content(self._transport, others, GetBlob(blob_id))
 
     async def is_blob_lost(self, blob_id: BlobId) -> bool:
@@ -142,17 +147,24 @@ class BlobReplicator:
         await call_all(lambda name: self._put_blob(name, blob_id, content), names)
 
     def request_derivations(self, job: Job, request: StoreVersion) -> Confirmations:
-        """Ask the other coordinators to derive the version. The caller cancels the tasks."""
+        """Ask a majority of the coordinators to derive the version. The caller cancels the tasks.
+
+        The others fetch the blobs after the publication, which costs less than the optimizer.
+        """
 
         async def request_derivation(url: str) -> StoredVersion:
             reply = await self._transport.call(url, request)
             return msgspec.msgpack.decode(reply, type=StoredVersion)
 
-        return {
-            name: start_task(request_derivation(url))
-            for name, url in self._coordinator_urls.items()
-            if name != self._view.node.name
-        }
+        urls, names = self._coordinator_urls, self._rank_names(job)
+        if asyncio.get_running_loop().time() > self._late_at + _LATENESS_SECONDS:
+            names = names[: len(names) // 2 + 1]
+        return {name: start_task(request_derivation(urls[name])) for name in names[1:]}
+
+    def _rank_names(self, job: Job) -> list[str]:
+        """Return every coordinator's name, starting with this one's."""
+        ranked = (node.name for node in self._view.snapshot.rank_coordinators(job.job_id))
+        return list(dict.fromkeys([self._view.node.name, *ranked, *self._configured_urls]))
 
     async def store_publication(
         self, job: Job, publication: Publication, confirmations: Confirmations | None = None
@@ -163,7 +175,8 @@ class BlobReplicator:
         since may have lost its disk, and it fetches only the versions that are already published.
         A coordinator in `confirmations` gets the blobs only if its own are late or different.
         """
-        record = publication.record
+        record, derivers = publication.record, {self._view.node.name, *(confirmations or ())}
+        hedge_seconds = get_hedge_seconds(record.model_size)
 
         async def store_on(name: str) -> tuple[str, bytes]:
             node = self._view.snapshot.nodes.get(name)
@@ -180,15 +193,21 @@ class BlobReplicator:
             [instances, *_] = await call_hedged(
                 lambda method: method(),
                 methods if name in (confirmations or ()) else methods[1:],
-                hedge_seconds=get_hedge_seconds(record.model_size),
+                hedge_seconds=hedge_seconds,
             )
             if node is None or instances != {node.instance}:
                 raise UnavailableError(f"{name} has restarted")
             return records.NODE_PREFIX + name, records.encode_record(node)
 
-        names = list(self._coordinator_urls)
-        majority = len(names) // 2 + 1
-        return dict(await call_hedged(store_on, names, hedge_seconds=0, success_count=majority))
+        names = sorted(self._rank_names(job), key=lambda name: name not in derivers)
+        majority, loop = len(names) // 2 + 1, asyncio.get_running_loop()
+        is_minimal, late_at = len(derivers) == majority, loop.time() + hedge_seconds
+        results = await call_hedged(
+            store_on, names, hedge_seconds=hedge_seconds * is_minimal, success_count=majority
+        )
+        if is_minimal and loop.time() >= late_at:
+            self._late_at = loop.time()
+        return dict(results)
 
     async def store_blobs(self, name: str, job: Job, publication: Publication) -> set[str]:
         """Return the instances of coordinator `name` that have stored one of the blobs."""

@@ -272,6 +272,19 @@ class Snapshot:
         coordinators.sort(key=lambda node: self.get_impairment(node) is not None)
         return sorted(coordinators, key=lambda node: node.instance not in ready_nodes)
 
+    def rank_coordinators(self, job_id: str) -> list[Node]:
+        """Return `get_coordinators`, of which the first majority derives the job's versions."""
+        assignment, ready_nodes = self.get_job_assignment(job_id), self.get_ready_nodes()
+        return sorted(
+            self.get_coordinators(),
+            key=lambda node: (
+                node.instance not in ready_nodes,
+                not assignment.is_led_by(node),
+                self.get_impairment(node) is not None,
+                shares.compute_device_rank(f"{job_id} {node.name}"),
+            ),
+        )
+
     def find_listing_coordinators(self, name: str) -> list[str]:
         """Return the registered coordinators whose node file may list coordinator `name`."""
         return [
@@ -296,11 +309,16 @@ class Snapshot:
         aggregators = [aggregator, *self.get_active_aggregators(job_id).values()]
         domain = aggregator.failure_domain
         relay = min((n for n in aggregators if n.failure_domain == domain), key=lambda n: n.name)
-        sources = self.get_coordinators()
-        ready_nodes = self.get_ready_nodes("coordinator").values()
-        if ready_count := sum(self.get_impairment(node) is None for node in ready_nodes):
+        sources, ready_nodes = self.rank_coordinators(job_id), self.get_ready_nodes()
+        if derivers := [
+            node
+            for node in sources[: len(sources) // 2 + 1]
+            if node.instance in ready_nodes and self.get_impairment(node) is None
+        ]:
             domain_index = sorted({node.failure_domain for node in aggregators}).index(domain)
-            sources.insert(0, sources.pop(domain_index % ready_count))
+            # The leader is the busiest, so it comes last.
+            first = derivers[-1 - domain_index % len(derivers)]
+            sources.sort(key=lambda node: node != first)
         return sources if relay == aggregator else [relay, *sources]
 
     def get_expected(self, *keys: str) -> dict[str, bytes | None]:
