@@ -68,6 +68,11 @@ async def run_rounds(cluster, transport, job_id, round_count, training_seconds, 
     return np.diff(np.max(await asyncio.gather(*map(run_device, devices)), axis=0)).tolist()
 
 
+def summarize_cpu_time(name, start, end, divisor):
+    values = {role: round((end[role] - start[role]) / divisor, 4) for role in end}
+    return {name: round(sum(values.values()), 4), f"{name}_by_role": values}
+
+
 async def measure_rounds(
     cluster,
     stored_count,
@@ -83,9 +88,9 @@ async def measure_rounds(
         operator = create_operator(cluster, transport)
         await create_jobs(operator, active_ids, job_ids[active_count:], settings_size)
         await asyncio.sleep(settling_seconds)
-        idle_start = meter.get_cpu_seconds()
+        idle_start = meter.get_cpu_seconds_by_role()
         await asyncio.sleep(settling_seconds)
-        load_start = meter.get_cpu_seconds()
+        load_start = meter.get_cpu_seconds_by_role()
         delays = np.linspace(0, training_seconds, active_count, endpoint=False)
         durations = await asyncio.gather(
             *(
@@ -93,7 +98,7 @@ async def measure_rounds(
                 for job_id, delay in zip(active_ids, delays, strict=True)
             )
         )
-        cpu_seconds = meter.get_cpu_seconds() - load_start
+        load_end = meter.get_cpu_seconds_by_role()
         is_verified = len(await operator.list_jobs()) == stored_count
         for job_id in active_ids:
             await operator.wait_for_version(job_id, round_count, timeout_seconds=60)
@@ -101,8 +106,10 @@ async def measure_rounds(
             is_verified &= np.allclose(model["w"], 1 + round_count)
     round_seconds = np.ravel(durations)
     return {
-        "idle_cores": round((load_start - idle_start) / settling_seconds, 3),
-        "cpu_seconds_per_round": round(cpu_seconds / (active_count * round_count), 4),
+        **summarize_cpu_time("idle_cores", idle_start, load_start, settling_seconds),
+        **summarize_cpu_time(
+            "cpu_seconds_per_round", load_start, load_end, active_count * round_count
+        ),
         "mean_round_seconds": round(statistics.fmean(round_seconds), 3),
         "max_round_seconds": round(round_seconds.max(), 3),
         "verified": is_verified,
@@ -112,13 +119,14 @@ async def measure_rounds(
 def run_benchmark(
     stored_count: int = 1000,
     active_count: int = 20,
+    aggregator_count: int = 3,
     settings_size: int = 6000,
     round_count: int = 12,
     training_seconds: float = 2.0,
     # A new job without devices polls for them during its first seconds.
     settling_seconds: float = 10.0,
 ) -> None:
-    with start_cluster(aggregator_count=3) as cluster:
+    with start_cluster(aggregator_count) as cluster:
         arguments = stored_count, active_count, settings_size, round_count, training_seconds
         summary = uvloop.run(measure_rounds(cluster, *arguments, settling_seconds))
     report_summary(summary)
