@@ -40,7 +40,7 @@ async def change_record(job, change):
             values = await store.transact(Transaction(key))
             if (changed := change(stored := load_job(values, job.job_id))) == stored:
                 return
-            # A replica also writes the change log, from which the nodes read job records.
+            # A replica also writes the key that linearizable reads check.
             expected = {key: values.get(key) for key in list_job_keys(job.job_id)}
             transaction = Transaction((), expected, encode_job(changed))
             await StateReplica(store).run_transaction(transaction, Snapshot())

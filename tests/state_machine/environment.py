@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import collections
 import contextvars
 import itertools
 import logging
@@ -17,7 +18,7 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.nodes import Node, create_instance
 from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.storage.etcd.transactions import Entry, MetadataStore, Reply
-from rookfl.storage.state.records import NODE_PREFIX
+from rookfl.storage.state.records import HEARTBEAT_PREFIX, NODE_PREFIX
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
 from rookfl.storage.state.view import ClusterView
 from tests.state_machine.virtual_loop import Process
@@ -96,6 +97,12 @@ class Host:
     service: Aggregator | Coordinator | None = None
 
 
+class Watch:
+    def __init__(self, name, key_range):
+        self.name, self.key_range = name, key_range
+        self.sent, self.received = collections.deque(), asyncio.Queue()
+
+
 class Connection(MetadataStore):
     """A host's `MetadataStore` and `PeerTransport`."""
 
@@ -108,6 +115,18 @@ class Connection(MetadataStore):
             return self._environment.apply_transaction(transaction)
 
         return await self._environment.send(self._name, ETCD, apply, NODE_TIMEOUT_SECONDS)
+
+    async def watch_range(self, key_range, origin):
+        watch = Watch(self._name, key_range)
+        environment = self._environment
+        environment.watches.append(watch)
+        try:
+            for entries in environment.history:
+                environment.send_events(watch, entries)
+            while True:
+                yield await watch.received.get()
+        finally:
+            environment.watches.remove(watch)
 
     async def call(self, peer_url, request):
         host = self._environment.hosts[peer_url]
@@ -138,7 +157,9 @@ class Environment:
         self.rng = rng
         self.anomaly_rate = anomaly_rate
         self.values = {}
-        self.revision, self.key_revisions = 0, {}
+        self.revision, self.key_revisions, self.key_versions = 0, {}, collections.Counter()
+        # The events of the recent revisions.
+        self.watches, self.history = [], collections.deque(maxlen=64)
         self.blocked_links = set()
         # Called with the values before and after each write, and before each message is delivered.
         self.write_listeners = []
@@ -218,26 +239,59 @@ class Environment:
     def apply_transaction(self, transaction):
         before = self.values
         is_applied = all(before.get(key) == value for key, value in transaction.expected.items())
+        if not is_applied and transaction.puts and transaction.failure_key:
+            self._write_values({transaction.failure_key: b""}, ())
         if is_applied:
-            self.revision += 1
-            self.values = before | transaction.puts
-            self.key_revisions |= dict.fromkeys(transaction.puts, self.revision)
-            if prefixes := tuple(transaction.delete_prefixes):
-                self.values = {k: v for k, v in self.values.items() if not k.startswith(prefixes)}
-            for key in transaction.delete_keys:
-                self.values.pop(key, None)
+            prefixes = tuple(transaction.delete_prefixes)
+            deleted = [key for key in before if key.startswith(prefixes)] if prefixes else []
+            deleted += [key for key in transaction.delete_keys if key in before]
+            self._write_values(transaction.puts, deleted)
             # Every heartbeat compares its node's registration.
             if any(not key.startswith(NODE_PREFIX) for key in transaction.expected):
                 for listener in self.write_listeners:
                     listener(before, self.values)
         keys = sorted(self.values)
         entries = [
-            Entry(key, self.values[key] if max_value_size else b"", self.key_revisions[key])
+            self._get_entry(key, has_value=max_value_size > 0)
             for start, end, max_value_size, min_revision in transaction.read_ranges
             for key in keys[bisect.bisect_left(keys, start) : bisect.bisect_left(keys, end)]
             if self.key_revisions.setdefault(key, self.revision) >= min_revision
         ]
         return Reply(entries, self.revision, is_applied)
+
+    def _get_entry(self, key, has_value=True):
+        value = self.values[key] if has_value else b""
+        return Entry(key, value, self.key_revisions[key], self.key_versions[key])
+
+    def _write_values(self, puts, deleted_keys):
+        self.revision += 1
+        self.values = self.values | puts
+        self.key_revisions |= dict.fromkeys(puts, self.revision)
+        self.key_versions.update(puts.keys())
+        entries = [self._get_entry(key) for key in puts if not key.startswith(HEARTBEAT_PREFIX)]
+        for key in deleted_keys:
+            self.values.pop(key, None)
+            del self.key_versions[key]
+            entries.append(Entry(key, b"", self.revision, 0))
+        if entries:
+            self.history.append(entries)
+            for watch in self.watches:
+                self.send_events(watch, entries)
+
+    def send_events(self, watch, entries):
+        """As in etcd's old releases, a revision may be lost, or overtake another."""
+        start, end, _, min_revision = watch.key_range
+        entries = [e for e in entries if start <= e.key < end and e.revision >= min_revision]
+
+        def deliver_events():
+            is_reordered = self.anomaly_rate and self.rng.random() < self.anomaly_rate
+            events = watch.sent.pop() if is_reordered else watch.sent.popleft()
+            if self.blocked_links.isdisjoint([(watch.name, ETCD), (ETCD, watch.name)]):
+                watch.received.put_nowait(events)
+
+        if entries and not (self.anomaly_rate and self.rng.random() < self.anomaly_rate):
+            watch.sent.append(entries)
+            self._schedule(deliver_events)
 
     async def send(self, source, target, handler, timeout_seconds):
         loop = asyncio.get_running_loop()

@@ -37,7 +37,7 @@ def fill_commit_queue(host):
 
     async def repeat_commit():
         while True:
-            await host.view.commit({}, {})
+            await host.view.commit(host.view.snapshot.get_expected(JOB_PREFIX + JOB_ID), {})
 
     host.view.store.run_transaction = run_slow_transaction
     for _ in range(QUEUED_COMMIT_COUNT):

@@ -8,9 +8,8 @@ import numpy as np
 import pytest
 
 from rookfl.core.devices import selection
-from rookfl.node.peers.control import ReadState
 from rookfl.protocol.device import Assignment, CheckIn, Rejection
-from tests.state_machine.environment import Connection
+from tests.state_machine.environment import Environment
 from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG
 
@@ -84,14 +83,13 @@ def check_equal_invitations(latency_seconds=0, period_seconds=8, window_seconds=
 
 
 def test_slot_before_the_aggregator_knows_the_selection_counts_for_no_device(monkeypatch):
-    call = Connection.call
+    send_events = Environment.send_events
 
-    async def drop_notification(connection, peer_url, request):
-        if isinstance(request, ReadState):
-            return b""
-        return await call(connection, peer_url, request)
+    def drop_events(environment, watch, entries):
+        if not watch.name.startswith("aggregator"):
+            send_events(environment, watch, entries)
 
-    monkeypatch.setattr(Connection, "call", drop_notification)
+    monkeypatch.setattr(Environment, "send_events", drop_events)
     check_equal_invitations()
 
 

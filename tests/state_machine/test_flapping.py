@@ -7,7 +7,6 @@ import pytest
 
 from rookfl.core.rounds.nodes import Node
 from rookfl.node.health.monitor import HealthMonitor
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
 from tests.state_machine.scenarios import get_leader_host, run_scenario, run_slow_commits
 
@@ -49,7 +48,6 @@ def test_shared_outages_do_not_count_while_a_coordinator_is_down(
     run_scenario(check_cluster)
 
 
-@mark_known_bug("fault-test-stalls-on-busy-cores")
 def test_leader_with_slow_commits_is_not_flapping(monkeypatch):
     monkeypatch.setattr(Node, "host", property(lambda node: node.name))
 
@@ -57,7 +55,6 @@ def test_leader_with_slow_commits_is_not_flapping(monkeypatch):
         for host in environment.hosts.values():
             start_monitor(host)
         await run_slow_commits(environment)
-        with expect_bug():
-            assert not get_leader_host(environment).view.status.health.impairment
+        assert not get_leader_host(environment).view.status.health.impairment
 
     run_scenario(check_cluster)

@@ -55,8 +55,7 @@ def _list_candidates(
 ) -> list[Entry | KeyRevision]:
     """Return the revisions of `key` since its last deletion, the newest first."""
     candidates: list[Entry | KeyRevision] = [entries[key]] if key in entries else []
-    # The change log has a second copy of most revisions.
-    for name in (key, f"{records.CHANGE_PREFIX}keys/{key}"):
+    for name in (key, records.format_copy_key(key)):
         candidates += database.list_revisions(name)
     candidates.sort(key=lambda item: -item.revision)
     for index, candidate in enumerate(candidates):

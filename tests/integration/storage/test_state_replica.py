@@ -1,5 +1,6 @@
 """Incremental reads of a real etcd give the same state as reading all of it."""
 
+import asyncio
 import random
 import secrets
 
@@ -32,35 +33,55 @@ def draw_writes(rng):
     )
 
 
+def disturb_watch(reader, rng):
+    """Lose, repeat and reorder revisions, and omit deleted keys, as etcd's old releases can."""
+    watch_range = reader.watch_range
+
+    async def watch_unreliably(key_range, origin):
+        withheld = []
+        async for entries in watch_range(key_range, origin):
+            entries = [e for e in entries if e.version or e.key.startswith(records.SHARD_PREFIX)]
+            if rng.random() < 0.1:
+                withheld.append(entries)
+                continue
+            yield entries
+            if rng.random() < 0.1:
+                yield withheld.pop() if withheld else entries
+
+    reader.watch_range = watch_unreliably
+
+
 @pytest.mark.parametrize("seed", range(2))
 async def test_replicas_match_a_full_read_after_any_writes(store, seed):
-    rng, readers = random.Random(seed), [Reader(store) for _ in range(3)]
+    rng, readers = random.Random(seed), [Reader(store), Reader(store, 0.05), Reader(store)]
     await readers[0].commit(puts=create_registration("first"))
-    for _ in range(250):
-        [reader] = rng.choices(readers, [20, 5, 1])
-        await reader.commit(**draw_writes(rng))
-        if reader is not readers[0]:
+    disturb_watch(readers[1], rng)
+    async with readers[0].follow_changes(), readers[1].follow_changes():
+        for _ in range(150):
+            writers = rng.choices(readers, [20, 5, 1], k=rng.choice([1, 1, 4]))
+            await asyncio.gather(*(reader.commit(**draw_writes(rng)) for reader in writers))
+            if (reader := rng.choice(readers)) is not writers[0] or len(writers) > 1:
+                await reader.commit()
             await reader.check_values()
-    await readers[0].commit()
-    await readers[0].check_values()
-    assert "changes/truncated" in await store.transact(Transaction(records.CHANGE_PREFIX))
 
 
-async def test_heartbeat_reads_no_unchanged_job(store):
-    writer, reader = Reader(store), Reader(store)
+async def test_change_arrives_without_a_transaction_and_a_read_loads_no_job(store):
+    writer, key = Reader(store), records.format_shard_key("job-0", 0)
     await writer.commit(puts=create_registration("first"))
     for start in range(0, 400, 20):
         keys = (f"{records.JOB_PREFIX}job-{index}" for index in range(start, start + 20))
         await writer.commit(puts=dict.fromkeys(keys, bytes(15_000)))
-    await reader.commit()
-    await writer.commit(puts={records.format_shard_key("job-0", 0): b"head"})
-    reader.exchanges.clear()
-    await reader.commit()
+    async with Reader(store).follow_changes() as reader, asyncio.timeout(30):
+        reader.exchanges.clear()
+        await writer.commit(puts={key: b"head"})
+        while key not in reader.snapshot.values:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+        await reader.commit()
     [(transaction, reply)] = reader.exchanges
-    assert [entry.value for entry in reply.entries] == [b"head"]
+    assert reply.entries == []
     # etcd loads every value of a range, whatever the filter.
     ranges = [key_range._replace(min_revision=0) for key_range in transaction.read_ranges]
-    assert len(await store.transact(Transaction(ranges))) < 80
+    assert len(await store.transact(Transaction(ranges))) == 2
     await reader.check_values()
 
 

@@ -40,7 +40,9 @@ class FleetCollector:
             }
             for job_id in sorted(job_ids):
                 with isolate_errors("sampling the fleet"), contextlib.suppress(UnavailableError):
-                    if job := self._view.snapshot.jobs.get(job_id):
+                    snapshot = self._view.snapshot
+                    is_leader = snapshot.get_job_assignment(job_id).is_led_by(self._view.node)
+                    if is_leader and (job := snapshot.jobs.get(job_id)):
                         await self.update_summary(job, self._view.clock.get_time())
 
     async def update_summary(self, job: Job, now: float) -> FleetSummary:
@@ -70,7 +72,7 @@ class FleetCollector:
 
     async def _store_summary(self, job: Job, summary: FleetSummary) -> None:
         puts = fleet_summaries.encode_summary(job.job_id, summary)
-        async with self._view.lock_commits():
+        async with self._view.lock_job(job.job_id):
             snapshot = self._view.snapshot
             current = snapshot.jobs.get(job.job_id)
             is_leader = snapshot.get_job_assignment(job.job_id).is_led_by(self._view.node)

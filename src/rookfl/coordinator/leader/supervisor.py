@@ -75,25 +75,12 @@ class JobSupervisor:
         await self._wait_for_next_step(snapshot, job)
 
     async def _wait_for_next_step(self, snapshot: Snapshot, job: Job) -> None:
-        view = self._view
-        poll_seconds = self._driver.get_poll_seconds(snapshot, job)
-        if poll_seconds < view.poll_seconds:
-            last_snapshot = view.snapshot
-            await wait_for_event(self._woken, poll_seconds)
-            # Jobs share reads. If each made its own, every commit would wait for one.
-            if self._woken.is_set() or view.snapshot is not last_snapshot:
-                return
-            view.request_read()
-        else:
-            self._is_idle = self._driver.is_idle(job)
-            if self._is_idle:
-                self._driver.close()
-            timeout_seconds = _IDLE_POLL_SECONDS if self._is_idle else view.poll_seconds / 2
-            await wait_for_event(self._woken, timeout_seconds)
-            self._is_idle = False
-            if self._woken.is_set():
-                return
-        await wait_for_event(view.events.changed, view.timeout_seconds)
+        poll_seconds = min(self._driver.get_poll_seconds(snapshot, job), self._view.poll_seconds)
+        self._is_idle = poll_seconds == self._view.poll_seconds and self._driver.is_idle(job)
+        if self._is_idle:
+            self._driver.close()
+        await wait_for_event(self._woken, _IDLE_POLL_SECONDS if self._is_idle else poll_seconds)
+        self._is_idle = False
 
     async def _handle_error(
         self, snapshot: Snapshot, job: Job, error: Exception, started_at: float

@@ -8,7 +8,6 @@ from msgspec import structs
 
 from rookfl.coordinator.access.audit import prepare_guard_entry
 from rookfl.coordinator.evaluations.queue import remove_evaluation
-from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.evaluation_rounds import (
@@ -20,7 +19,6 @@ from rookfl.core.rounds import transitions
 from rookfl.core.rounds.gate_candidates import add_candidate
 from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
-from rookfl.node.peers.control import ReadState
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.storage.state import records
 from rookfl.storage.state.audit import HEAD_KEY
@@ -39,9 +37,6 @@ class JobWriter:
         self, view: ClusterView, transport: PeerTransport, task_group: asyncio.TaskGroup
     ) -> None:
         self._view = view
-        self._transport = transport
-        self._task_group = task_group
-        self._lock = asyncio.Lock()
 
     async def commit_job(
         self,
@@ -52,7 +47,7 @@ class JobWriter:
     ) -> None:
         """Write `job` if the leader and the compared records are still those of `snapshot`.
 
-        A write that is known to fail is not sent: it would delay this job and every queued commit.
+        A write that is known to fail is not sent: it would delay this job.
         """
         compared, _ = _prepare_job_write(snapshot, job)
 
@@ -60,12 +55,9 @@ class JobWriter:
             values = self._view.snapshot.values
             return all(values.get(key) == value for key, value in compared.items())
 
-        if is_current():
-            async with self._lock:
-                if is_current():
-                    async with self._view.lock_commits():
-                        if is_current():
-                            await self._commit(snapshot, job, puts, expected, ())
+        async with self._view.lock_job(job.job_id):
+            if is_current():
+                await self._commit(snapshot, job, puts, expected, ())
 
     async def commit_change(
         self,
@@ -92,14 +84,12 @@ class JobWriter:
                 change(job) if view.snapshot.get_job_assignment(job_id).leader == leader else None
             )
 
-        async with self._lock:
-            while apply_change() is not None:
-                async with view.lock_commits():
-                    # An operator's command may have changed the record during the wait.
-                    if (changed := apply_change()) is None:
-                        return
-                    attempted = view.snapshot.jobs[job_id]
-                    await self._commit(view.snapshot, changed, puts, expected, delete_prefixes)
+        while True:
+            async with view.lock_job(job_id):
+                if (changed := apply_change()) is None:
+                    return
+                attempted = view.snapshot.jobs[job_id]
+                await self._commit(view.snapshot, changed, puts, expected, delete_prefixes)
 
     async def abandon_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
         """Retry while only the shards have changed since `snapshot`."""
@@ -178,7 +168,6 @@ class JobWriter:
         )
         if stored := result.jobs.get(job.job_id):
             _log_transition(before, stored)
-        self._task_group.create_task(call_aggregators(self._view, self._transport, ReadState()))
 
 
 def _prepare_job_write(

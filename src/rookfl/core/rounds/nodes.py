@@ -44,6 +44,14 @@ class ReturnTimes(Struct, frozen=True, array_like=True):
     omitted: float = 0.0
 
 
+class Membership(Struct, frozen=True, array_like=True):
+    """What the leader of a large cluster has concluded from all heartbeats."""
+
+    dead_names: list[str]
+    # Changes with `dead_names`, and with any node's readiness, impairment or job failures.
+    checksum: int
+
+
 class Heartbeat(Struct, frozen=True):
     instance: str
     cluster_time: float
@@ -82,6 +90,7 @@ class Heartbeat(Struct, frozen=True):
     return_times: dict[str, ReturnTimes] = {}
     # The `cluster_time` of the last heartbeat of this node's previous instance.
     predecessor_time: float = 0.0
+    membership: Membership | None = None
 
     def get_return_times(self, job_id: str) -> ReturnTimes:
         return self.return_times.get(job_id, self.return_times.get("", ReturnTimes()))

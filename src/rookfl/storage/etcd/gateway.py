@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 from base64 import b64encode
-from collections.abc import Collection, Sequence
+from collections.abc import AsyncGenerator, Collection, Sequence
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -70,6 +70,10 @@ class _Header(Struct):
     member_id: str
     revision: str
 
+    @property
+    def origin(self) -> str:
+        return f"{self.cluster_id}/{self.member_id}"
+
 
 class _TransactionResponse(Struct):
     header: _Header
@@ -77,8 +81,25 @@ class _TransactionResponse(Struct):
     succeeded: bool = False
 
 
+class _Event(Struct):
+    kv: _KeyValue
+
+
+class _WatchResult(Struct):
+    header: _Header
+    events: list[_Event] = []
+    canceled: bool = False
+
+
+class _WatchResponse(Struct):
+    result: _WatchResult
+
+
+_WATCH_DECODER = msgspec.json.Decoder(_WatchResponse)
+
+
 class EtcdStore(MetadataStore):
-    """Uses no lease or watch, which are unreliable in old etcd releases."""
+    """Uses no lease, since those are unreliable in old etcd releases."""
 
     def __init__(
         self,
@@ -94,6 +115,8 @@ class EtcdStore(MetadataStore):
         self._prefix = prefix
         self._timeout_seconds = timeout_seconds
         self._preferred_index = 0
+        # By origin.
+        self._member_indices: dict[str, int] = {}
         self._avoided_hosts: Collection[str] = ()
         self._choice_requested = asyncio.Event()
         # A node of format 2 may have stored values that exceed `KeyRange.max_value_size`.
@@ -116,8 +139,7 @@ class EtcdStore(MetadataStore):
             for key_range, first in zip(ranges, response.responses[-len(ranges) :], strict=True):
                 items = await self._read_range(index, key_range, header, first.response_range)
                 results.append((key_range, items))
-            origin = f"{header.cluster_id}/{header.member_id}"
-            failure_count = origin, results[-1][1]
+            failure_count = header.origin, results[-1][1]
             is_late = loop.time() > self._changes_read_at + _MAX_UNCONFIRMED_SECONDS
             unconfirmed = [
                 result for result in results[:-1] if is_late or _may_be_damaged(*result, header)
@@ -129,24 +151,44 @@ class EtcdStore(MetadataStore):
                 self._preferred_index = (index + 1) % len(self._endpoints)
                 continue
             try:
-                entries = [
-                    Entry(self._decode_key(item.key), item.value, int(item.mod_revision))
-                    for _, items in results[:-1]
-                    for item in items
-                ]
+                entries = [self._decode_entry(item) for _, items in results[:-1] for item in items]
             except UnicodeDecodeError:
                 if len(self._endpoints) == 1:
                     raise
                 self._preferred_index = (index + 1) % len(self._endpoints)
                 continue
             self._last_failure_count, self._has_oversized_values = failure_count, False
+            self._member_indices[header.origin] = index
             if any(key_range.min_revision for key_range in ranges):
                 self._changes_read_at = started_at
-            return Reply(entries, int(header.revision), response.succeeded, origin)
+            return Reply(entries, int(header.revision), response.succeeded, header.origin)
         raise UnavailableError(
             "etcd's members have different data, and no majority agrees; start every coordinator, "
             "or if all run, recover with `rookfl backup salvage` (docs/runbook.md)"
         )
+
+    async def watch_range(
+        self, key_range: KeyRange, origin: str
+    ) -> AsyncGenerator[list[Entry], None]:
+        endpoint = self._endpoints[self._member_indices[origin] % len(self._endpoints)]
+        request = self._encode_range(key_range.start, key_range.end)
+        request["start_revision"] = key_range.min_revision
+        body, buffer = msgspec.json.encode({"create_request": request}), bytearray()
+        try:
+            async with self._session.post(
+                f"{endpoint}/v3/watch", data=body, timeout=aiohttp.ClientTimeout(total=None)
+            ) as response:
+                async for chunk in response.content.iter_any():
+                    buffer += chunk
+                    if b"\n" not in chunk:
+                        continue
+                    *lines, buffer = buffer.split(b"\n")
+                    results = [_WATCH_DECODER.decode(line).result for line in lines]
+                    if any(item.canceled or item.header.origin != origin for item in results):
+                        break
+                    yield [self._decode_entry(e.kv) for item in results for e in item.events]
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            raise UnavailableError(f"etcd at {endpoint}: {error}") from error
 
     async def _send_transaction(self, transaction: Transaction) -> tuple[int, _TransactionResponse]:
         """Return the index of the member that answered, and its response."""
@@ -295,9 +337,10 @@ class EtcdStore(MetadataStore):
             {"request_range": count_key},
         ]
         # Under its NOSPACE alarm, etcd refuses every transaction with a put.
-        failure = [{"request_put": count_key}, *read] if puts else read
+        failure_keys = filter(None, [_FAILURE_COUNT_KEY, transaction.failure_key] if puts else [])
+        failure = [{"request_put": {"key": self._encode_key(key)}} for key in failure_keys]
         return msgspec.json.encode(
-            {"compare": comparisons, "success": [*writes, *read], "failure": failure}
+            {"compare": comparisons, "success": [*writes, *read], "failure": [*failure, *read]}
         )
 
     def _encode_comparison(self, transaction: Transaction, key: str) -> dict[str, object]:
@@ -311,8 +354,9 @@ class EtcdStore(MetadataStore):
     def _encode_key(self, key: str) -> str:
         return b64encode(f"{self._prefix}{key}".encode()).decode()
 
-    def _decode_key(self, key: bytes) -> str:
-        return key.decode().removeprefix(self._prefix)
+    def _decode_entry(self, item: _KeyValue) -> Entry:
+        key = item.key.decode().removeprefix(self._prefix)
+        return Entry(key, item.value, int(item.mod_revision), int(item.version))
 
     def _encode_range(self, start: str, end: str) -> dict[str, object]:
         return {"key": self._encode_key(start), "range_end": self._encode_key(end)}

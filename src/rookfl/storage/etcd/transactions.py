@@ -1,19 +1,20 @@
 """The interface of the metadata store."""
 
 import abc
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import (
     MAX_TRANSACTION_SIZE,
     OversizedRecordError,
     get_max_value_size,
 )
 
-# etcd allows 128 comparisons and 128 operations by default. The read takes up to four operations.
+# etcd allows 128 comparisons and 128 operations by default. The read takes up to five operations.
 _MAX_COMPARISON_COUNT = 128
-_MAX_WRITE_COUNT = 124
+_MAX_WRITE_COUNT = 123
 
 
 class KeyRange(NamedTuple):
@@ -42,6 +43,16 @@ class Transaction:
     delete_keys: Sequence[str] = ()
     # By key of `expected`: the revision of that value, which a store may compare instead.
     expected_revisions: Mapping[str, int] = field(default_factory=dict)
+    # If there are `puts` and a comparison fails, this key gets an empty value instead.
+    failure_key: str | None = None
+
+    @property
+    def size(self) -> int:
+        return sum(len(value or b"") for value in (*self.expected.values(), *self.puts.values()))
+
+    @property
+    def write_count(self) -> int:
+        return len(self.puts) + len(self.delete_prefixes) + len(self.delete_keys)
 
     @property
     def read_ranges(self) -> Sequence[KeyRange]:
@@ -54,11 +65,10 @@ class Transaction:
         for key, value in self.puts.items():
             if len(value) > (limit := get_max_value_size(key)):
                 raise OversizedRecordError(f"{key} has {len(value)} bytes; the limit is {limit}")
-        size = sum(len(value or b"") for value in (*self.expected.values(), *self.puts.values()))
+        size, write_count = self.size, self.write_count
         if size > MAX_TRANSACTION_SIZE:
             message = f"the transaction has {size} bytes; the limit is {MAX_TRANSACTION_SIZE}"
             raise OversizedRecordError(message)
-        write_count = len(self.puts) + len(self.delete_prefixes) + len(self.delete_keys)
         if len(self.expected) > _MAX_COMPARISON_COUNT or write_count > _MAX_WRITE_COUNT:
             raise OversizedRecordError(
                 f"the transaction has {len(self.expected)} comparisons and {write_count} writes; "
@@ -71,6 +81,8 @@ class Entry(NamedTuple):
     value: bytes
     # Of the transaction that last wrote the key.
     revision: int
+    # The number of writes since the key's creation. In a watch, 0 is a deletion.
+    version: int = 1
 
 
 class Reply(NamedTuple):
@@ -89,10 +101,14 @@ class MetadataStore(abc.ABC):
     async def run_transaction(self, transaction: Transaction) -> Reply:
         """`UnavailableError` means an unknown outcome."""
 
+    def watch_range(self, key_range: KeyRange, origin: str) -> AsyncGenerator[list[Entry], None]:
+        """Yield the writes on the member `origin`, in whole revisions. Some may be missing."""
+        raise UnavailableError("this store has no watch")
+
     async def transact(self, transaction: Transaction) -> dict[str, bytes]:
         """Like `run_transaction`, but return only the values by key."""
         reply = await self.run_transaction(transaction)
-        return {key: value for key, value, _ in reply.entries}
+        return {entry.key: entry.value for entry in reply.entries}
 
     async def read_value(self, key: str) -> bytes | None:
         return (await self.transact(Transaction(key))).get(key)

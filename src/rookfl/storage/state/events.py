@@ -19,7 +19,7 @@ class SnapshotEvents:
     """Listeners are called synchronously, before any task that waits for `changed` resumes."""
 
     def __init__(self) -> None:
-        # Fires after every transaction, also after one that failed.
+        # Fires after every change and every transaction, also after one that failed.
         self.changed = Signal()
         # These run several times a second, so they must not iterate over all jobs.
         self.listeners: list[Callable[[Snapshot], None]] = []

@@ -79,6 +79,12 @@ class FailureDetector:
             else:
                 self._observations[name] = _Observation(heartbeat, has_changed=not is_first_read)
 
+    def adopt_verdict(self, dead_names: Collection[str]) -> None:
+        """Replace the observations by those of a node that reads heartbeats more often."""
+        for name, observation in self._observations.items():
+            observation.has_changed = True
+            observation.silent_seconds = self._timeout_seconds if name in dead_names else 0.0
+
     def get_live_instances(self) -> set[str]:
         return {
             observation.heartbeat.instance

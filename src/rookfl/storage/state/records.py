@@ -109,6 +109,11 @@ def list_obsolete_prefixes(before: Job, after: Job) -> list[str]:
     return prefixes
 
 
+def format_copy_key(key: str) -> str:
+    """This key holds a copy of one of a job's records."""
+    return f"{CHANGE_PREFIX}keys/{key}"
+
+
 def format_shard_prefix(job_id: str) -> str:
     return f"{SHARD_PREFIX}{job_id}/"
 

@@ -1,13 +1,24 @@
-"""Reads only what has changed under `STATE_PREFIX` (journal/bounded-state.md).
+"""Follows the keys under `STATE_PREFIX` through a watch (journal/control-plane.md).
 
-etcd can filter a range by revision, but it still loads every value of the range. Job records are
-the only numerous keys, so each write of one also puts a copy in a short change log, as does each
-deletion. A transaction reads that log in place of the job records.
+etcd's watches can lose and reorder events, and are not linearizable. Every write of a watched key
+therefore also writes `SEQUENCE_KEY`. Its version reveals a gap in the events, and a transaction
+that reads it learns which event it must wait for. In any doubt, the replica scans all revisions.
+
+Heartbeats and the two keys before them are not watched, but read by transactions.
 """
 
+import asyncio
+import contextlib
 import dataclasses
-from collections.abc import Mapping
+import itertools
+import logging
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
+import msgspec
+
+from rookfl.core.formats import FORMAT_VERSION
+from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.etcd.transactions import (
     Entry,
     KeyRange,
@@ -18,61 +29,173 @@ from rookfl.storage.etcd.transactions import (
 )
 from rookfl.storage.state import records
 from rookfl.storage.state.job_records import list_job_keys
-from rookfl.storage.state.records import CHANGE_PREFIX, HEARTBEAT_PREFIX, JOB_PREFIX, STATE_PREFIX
+from rookfl.storage.state.records import HEARTBEAT_PREFIX, JOB_PREFIX, STATE_PREFIX
 from rookfl.storage.state.snapshot import Snapshot
+from rookfl.system.notifications import Signal
 
-# A key follows, and the value is the key's. An empty value is a deletion.
-_LOGGED_KEY_PREFIX = CHANGE_PREFIX + "keys/"
-# A deleted prefix follows.
-_LOGGED_DELETION_PREFIX = CHANGE_PREFIX + "prefixes/"
-# Written when the log is emptied.
-_TRUNCATION_KEY = CHANGE_PREFIX + "truncated"
+logger = logging.getLogger(__name__)
 
+# Its value lists the write's `delete_keys`. It is empty after a failed comparison.
+SEQUENCE_KEY = STATE_PREFIX + "sequence"
+
+_WATCH_START, _WATCH_END = get_prefix_end(HEARTBEAT_PREFIX), get_prefix_end(STATE_PREFIX)
 _LONG_LIVED_PREFIXES = JOB_PREFIX, records.NODE_PREFIX, records.LEADER_KEY
-
-# The log is emptied at this size. An active job has four entries, which each round overwrites.
-_MIN_LOG_CAPACITY = 48
-_LOG_CAPACITY_PER_ACTIVE_JOB = 6
 _MIN_TRANSACTIONS_PER_SCAN = 40
 
-# By key. None is a deletion.
+# By key. None is a deletion. A value may equal the previous one.
 Changes = dict[str, bytes | None]
 
 
+class Outcome(NamedTuple):
+    changes: Changes
+    is_applied: bool
+    is_scan: bool = False
+
+
 class StateReplica:
-    """Follows the log if it is certain to be complete, and otherwise scans every key's revision."""
+    """Transactions may overlap. A caller must adopt their changes before it awaits anything."""
 
-    def __init__(self, store: MetadataStore) -> None:
+    def __init__(self, store: MetadataStore, watch_timeout_seconds: float = 0.25) -> None:
         self._store = store
+        self._watch_timeout_seconds = watch_timeout_seconds
         self._revisions: dict[str, int] = {}
-        self._origin, self._revision = "", 0
-        self._logged_keys: set[str] = set()
-        self._transactions_until_scan = 0
+        self._origin = ""
+        # The watched keys are complete up to this revision, and `SEQUENCE_KEY` has this version.
+        self._revision = self._sequence = 0
+        # Of the last scan, the last read of all heartbeats, and the last accepted reply.
+        self._scan_revision = self._heartbeat_revision = self._reply_revision = 0
+        self._scan_count = self._transactions_until_scan = 0
+        self._needs_scan = True
+        self._scan_lock = asyncio.Lock()
+        # Its expiry ends the watch. None without a watch.
+        self._watch_scope: asyncio.Timeout | None = None
+        self._progress = Signal()
 
-    async def run_transaction(self, writes: Transaction, snapshot: Snapshot) -> Changes:
-        """Apply `writes`. Return how the state then differs from `snapshot`, the last result.
+    async def run_transaction(
+        self,
+        writes: Transaction,
+        snapshot: Snapshot,
+        heartbeat_names: Sequence[str] | None = None,
+    ) -> Outcome:
+        """Apply `writes`, and catch up with the state at that moment. `snapshot` is the latest.
 
-        Calls must not overlap. One that fails or is cancelled loses no change.
+        It reads the heartbeats of `heartbeat_names`, or with None all. A call that fails or is
+        cancelled loses no change.
         """
-        writes = self._add_revisions(writes, snapshot)
-        writes = self._add_log_writes(writes, active_job_count=len(snapshot.shard_heads))
+        writes = _add_log_writes(self._add_revisions(writes, snapshot), snapshot)
         writes.check_size()
-        # A failure leaves this at 0, because etcd may be restored or restarted meanwhile.
-        remaining_count, self._transactions_until_scan = self._transactions_until_scan, 0
-        if remaining_count:
-            reply = await self._store.run_transaction(self._add_log_reads(writes))
-            if self._is_log_complete(reply):
-                self._transactions_until_scan = remaining_count - 1
-                return _omit_unchanged(self._apply_log(reply), snapshot.values)
-            writes = Transaction(())
-        # A record that one member's disk has damaged is intact on another, at the same revision.
-        for job_id in snapshot.unreadable_jobs:
-            for key in self._revisions.keys() & list_job_keys(job_id):
-                self._revisions[key] = 0
-        changes = await self._scan_state(writes)
-        # This finds a record that was edited by hand, at a constant cost per transaction.
-        self._transactions_until_scan = max(_MIN_TRANSACTIONS_PER_SCAN, len(self._revisions))
-        return _omit_unchanged(changes, snapshot.values)
+        self._transactions_until_scan -= heartbeat_names is None
+        # A node of an earlier release does not write `SEQUENCE_KEY`.
+        can_follow = snapshot.format_version >= FORMAT_VERSION and self._watch_scope is not None
+        is_scan_due = self._needs_scan or (
+            heartbeat_names is None and self._transactions_until_scan < 0
+        )
+        try:
+            if (is_scan_due or not can_follow) and not self._scan_lock.locked():
+                async with self._scan_lock:
+                    return await self._scan_state(writes, snapshot)
+            scan_count, base_revision = self._scan_count, self._revision
+            reply = await self._store.run_transaction(self._add_reads(writes, heartbeat_names))
+            if can_follow and await self._wait_for_watch(reply, base_revision):
+                return Outcome(self._apply_reply(reply, heartbeat_names is None), reply.is_applied)
+            async with self._scan_lock:
+                is_covered = reply.origin == self._origin and reply.revision <= self._scan_revision
+                if is_covered and self._scan_count > scan_count:
+                    return Outcome({}, reply.is_applied)
+                outcome = await self._scan_state(Transaction(()), snapshot)
+                return outcome._replace(is_applied=reply.is_applied)
+        except UnavailableError:
+            # etcd may be restored or restarted meanwhile.
+            self._end_watch()
+            raise
+
+    async def follow_changes(
+        self, adopt_changes: Callable[[Changes], None], request_read: Callable[[], None]
+    ) -> None:
+        """`request_read` must cause a transaction."""
+        while True:
+            await self._wait_for_scan()
+            key_range = KeyRange(_WATCH_START, _WATCH_END, 0, self._revision + 1)
+            try:
+                async with (
+                    asyncio.timeout(None) as scope,
+                    contextlib.aclosing(self._store.watch_range(key_range, self._origin)) as stream,
+                ):
+                    self._watch_scope = scope
+                    async for entries in stream:
+                        await self._apply_events(entries, scope, adopt_changes, request_read)
+            except TimeoutError:
+                continue
+            except UnavailableError as error:
+                logger.debug("the watch has ended: %s", error)
+            finally:
+                self._watch_scope = None
+            self._end_watch()
+            await asyncio.sleep(self._watch_timeout_seconds)
+
+    async def _wait_for_scan(self) -> None:
+        while True:
+            async with self._scan_lock:
+                if not self._needs_scan:
+                    return
+            await self._progress.wait()
+
+    def _end_watch(self, needs_scan: bool = True) -> None:
+        scope, self._watch_scope = self._watch_scope, None
+        if scope:
+            scope.reschedule(0)
+        self._needs_scan |= needs_scan
+        self._progress.notify()
+
+    async def _apply_events(
+        self,
+        entries: list[Entry],
+        scope: asyncio.Timeout,
+        adopt_changes: Callable[[Changes], None],
+        request_read: Callable[[], None],
+    ) -> None:
+        changes: Changes = {}
+        for revision, group in itertools.groupby(entries, lambda entry: entry.revision):
+            events = {entry.key: entry for entry in group}
+            while revision > self._revision or self._watch_scope is not scope:
+                if self._watch_scope is scope and not self._scan_lock.locked():
+                    if self._can_apply(revision, events):
+                        changes |= self._apply_revision(revision, events)
+                        break
+                    request_read()
+                if changes:
+                    adopt_changes(changes)
+                    changes = {}
+                    self._progress.notify()
+                await self._progress.wait()
+        if changes:
+            adopt_changes(changes)
+            self._progress.notify()
+
+    def _can_apply(self, revision: int, events: dict[str, Entry]) -> bool:
+        marker = events.get(SEQUENCE_KEY)
+        # Every node of a snapshot needs its heartbeat.
+        has_node = any(key.startswith(records.NODE_PREFIX) for key in events)
+        if marker is None or marker.version != self._sequence + 1 or has_node:
+            if not self._needs_scan:
+                self._needs_scan = True
+                self._progress.notify()
+            return False
+        # The comparison may have failed only on this member. A reply shows whether it has diverged.
+        return not self._needs_scan and bool(marker.value or revision <= self._reply_revision)
+
+    def _apply_revision(self, revision: int, events: dict[str, Entry]) -> Changes:
+        marker = events[SEQUENCE_KEY]
+        # etcd can omit the deletions of a revision that it has just compacted.
+        changes: Changes = dict.fromkeys(msgspec.msgpack.decode(marker.value or b"\x90"))
+        changes |= {key: entry.value if entry.version else None for key, entry in events.items()}
+        for key, value in changes.items():
+            if value is None:
+                self._revisions.pop(key, None)
+            else:
+                self._revisions[key] = revision
+        self._revision, self._sequence = revision, marker.version
+        return changes
 
     def _add_revisions(self, writes: Transaction, snapshot: Snapshot) -> Transaction:
         """Each member compares its own copy, and one with a flipped bit would skip the write."""
@@ -89,91 +212,112 @@ class StateReplica:
         }
         return dataclasses.replace(writes, puts=puts, expected_revisions=revisions)
 
-    def _add_log_writes(self, writes: Transaction, active_job_count: int) -> Transaction:
-        values = {key: value for key, value in writes.puts.items() if key.startswith(JOB_PREFIX)}
-        values |= {key: b"" for key in writes.delete_keys if key.startswith(STATE_PREFIX)}
-        puts = {_LOGGED_KEY_PREFIX + key: value for key, value in values.items()}
-        prefixes = list(writes.delete_prefixes)
-        puts |= {_LOGGED_DELETION_PREFIX + p: b"" for p in prefixes if p.startswith(STATE_PREFIX)}
-        if not puts:
-            return writes
-        capacity = _MIN_LOG_CAPACITY + _LOG_CAPACITY_PER_ACTIVE_JOB * active_job_count
-        if len(self._logged_keys) > capacity:
-            # Every node scans after a truncation, so this transaction needs no entries either.
-            puts = {_TRUNCATION_KEY: b""}
-            prefixes += [_LOGGED_KEY_PREFIX, _LOGGED_DELETION_PREFIX]
-        else:
-            self._logged_keys |= puts.keys()
-        return dataclasses.replace(writes, puts={**writes.puts, **puts}, delete_prefixes=prefixes)
-
-    def _add_log_reads(self, writes: Transaction) -> Transaction:
-        spans = [
-            (STATE_PREFIX, JOB_PREFIX, HEARTBEAT_PREFIX),
-            (get_prefix_end(JOB_PREFIX), get_prefix_end(STATE_PREFIX), records.SHARD_PREFIX),
-            (CHANGE_PREFIX, get_prefix_end(CHANGE_PREFIX), JOB_PREFIX),
-        ]
-        ranges = [
-            KeyRange(start, end, records.get_max_value_size(largest_prefix), self._revision + 1)
-            for start, end, largest_prefix in spans
-        ]
+    def _add_reads(self, writes: Transaction, heartbeat_names: Sequence[str] | None) -> Transaction:
+        """etcd loads every value of a range on every member, whatever its `min_revision`."""
+        spans = [(STATE_PREFIX, _WATCH_START if heartbeat_names is None else HEARTBEAT_PREFIX)]
+        spans += [(HEARTBEAT_PREFIX + n, f"{HEARTBEAT_PREFIX}{n}\0") for n in heartbeat_names or ()]
+        size = records.get_max_value_size(HEARTBEAT_PREFIX)
+        ranges = [KeyRange(start, end, size, self._heartbeat_revision + 1) for start, end in spans]
+        ranges.append(KeyRange(SEQUENCE_KEY, SEQUENCE_KEY + "\0", 0, self._revision + 1))
         return dataclasses.replace(writes, read_keys=ranges)
 
-    def _is_log_complete(self, reply: Reply) -> bool:
-        return (
-            reply.is_applied
-            and reply.origin == self._origin
-            and reply.revision >= self._revision
-            and not any(entry.key == _TRUNCATION_KEY for entry in reply.entries)
-        )
+    async def _wait_for_watch(self, reply: Reply, base_revision: int) -> bool:
+        """Return whether the watched keys have reached `reply`, and no scan is running."""
+        if reply.origin != self._origin or reply.revision < base_revision:
+            return False
+        if reply.revision > self._reply_revision:
+            self._reply_revision = reply.revision
+            self._progress.notify()
+        scope = self._watch_scope
+        revision = max((e.revision for e in reply.entries if e.key == SEQUENCE_KEY), default=0)
+        try:
+            async with asyncio.timeout(self._watch_timeout_seconds):
+                while scope is self._watch_scope and not self._needs_scan:
+                    if self._revision >= revision and not self._scan_lock.locked():
+                        return True
+                    await self._progress.wait()
+        except TimeoutError:
+            if not self._scan_lock.locked():
+                self._end_watch()
+        return False
 
-    def _apply_log(self, reply: Reply) -> Changes:
+    def _apply_reply(self, reply: Reply, has_all_heartbeats: bool) -> Changes:
         changes: Changes = {}
-        for logged_key, value, revision in sorted(reply.entries, key=lambda entry: entry.revision):
-            if logged_key.startswith(CHANGE_PREFIX):
-                self._logged_keys.add(logged_key)
-            keys = [logged_key.removeprefix(_LOGGED_KEY_PREFIX)]
-            if logged_key.startswith(_LOGGED_DELETION_PREFIX):
-                prefix = logged_key.removeprefix(_LOGGED_DELETION_PREFIX)
-                keys = [key for key in self._revisions if key.startswith(prefix)]
-            for key in keys:
-                if value or key == logged_key:
-                    changes[key], self._revisions[key] = value, revision
-                else:
-                    changes[key] = None
-                    self._revisions.pop(key, None)
-        self._revision = reply.revision
+        for key, value, revision, _ in reply.entries:
+            known_revision = max(self._revisions.get(key, 0), self._scan_revision)
+            if key != SEQUENCE_KEY and revision > known_revision:
+                changes[key], self._revisions[key] = value, revision
+        if has_all_heartbeats:
+            self._heartbeat_revision = max(self._heartbeat_revision, reply.revision)
         return changes
 
-    async def _scan_state(self, writes: Transaction) -> Changes:
-        min_revision = self._revision + 1 if self._revisions else 0
-        while True:
-            state, log = (KeyRange(p, get_prefix_end(p), 0) for p in (STATE_PREFIX, CHANGE_PREFIX))
-            max_size = records.get_max_value_size(JOB_PREFIX)
-            changed = state._replace(max_value_size=max_size, min_revision=min_revision)
-            transaction = dataclasses.replace(writes, read_keys=[log, state, changed])
-            reply = await self._store.run_transaction(transaction)
-            revisions, changes = _split_scan(reply.entries)
-            if all(key in changes or self._revisions.get(key) == r for key, r in revisions.items()):
-                break
-            # etcd's revisions have moved backward, so the filter has omitted a change.
-            writes, min_revision = Transaction(()), 0
+    async def _scan_state(self, writes: Transaction, snapshot: Snapshot) -> Outcome:
+        # A record that one member's disk has damaged is intact on another, at the same revision.
+        suspect_keys = {key for id_ in snapshot.unreadable_jobs for key in list_job_keys(id_)}
+        known = {key: n for key, n in self._revisions.items() if key not in suspect_keys}
+        min_revision = min(self._revision, self._heartbeat_revision) + 1 if known else 0
+        self._needs_scan, is_applied, is_reloaded = False, None, False
+        try:
+            while True:
+                state = KeyRange(STATE_PREFIX, _WATCH_END, 0)
+                max_size = records.get_max_value_size(JOB_PREFIX)
+                changed = state._replace(max_value_size=max_size, min_revision=min_revision)
+                transaction = dataclasses.replace(writes, read_keys=[state, changed])
+                reply = await self._store.run_transaction(transaction)
+                is_applied = reply.is_applied if is_applied is None else is_applied
+                revisions, changes = _split_scan(reply.entries)
+                if all(key in changes or known.get(key) == n for key, n in revisions.items()):
+                    break
+                # etcd's revisions have moved backward, so the filter has omitted a change.
+                writes, min_revision, is_reloaded = Transaction(()), 0, True
+        except BaseException:
+            self._needs_scan = True
+            raise
+        finally:
+            self._progress.notify()
+        if is_reloaded or reply.origin != self._origin or reply.revision < self._revision:
+            self._end_watch(needs_scan=False)
         changes |= dict.fromkeys(key for key in self._revisions if key not in revisions)
-        self._revisions, self._origin, self._revision = revisions, reply.origin, reply.revision
-        self._logged_keys = {key for key, _, _ in reply.entries if key.startswith(CHANGE_PREFIX)}
-        return changes
+        self._revisions, self._origin = revisions, reply.origin
+        self._revision = self._scan_revision = reply.revision
+        self._heartbeat_revision = self._reply_revision = reply.revision
+        self._sequence = next((e.version for e in reply.entries if e.key == SEQUENCE_KEY), 0)
+        self._scan_count += 1
+        # This finds what the watch has missed, at a constant cost per transaction.
+        self._transactions_until_scan = max(_MIN_TRANSACTIONS_PER_SCAN, len(revisions))
+        return Outcome(changes, is_applied, is_scan=True)
+
+
+def _add_log_writes(writes: Transaction, snapshot: Snapshot) -> Transaction:
+    """Add `SEQUENCE_KEY`, and copies of the job records.
+
+    A salvage needs the copies. Nodes of format 5 read them in place of the records, and also need
+    an entry for each deletion.
+    """
+    keys = [key for key in writes.delete_keys if key.startswith(STATE_PREFIX)]
+    prefixes = [prefix for prefix in writes.delete_prefixes if prefix.startswith(STATE_PREFIX)]
+    values = {key: value for key, value in writes.puts.items() if key.startswith(JOB_PREFIX)}
+    puts = {records.format_copy_key(key): value for key, value in values.items()}
+    delete_keys = list(writes.delete_keys)
+    if snapshot.format_version < FORMAT_VERSION:
+        puts |= {records.format_copy_key(key): b"" for key in keys}
+        puts |= {f"{records.CHANGE_PREFIX}prefixes/{prefix}": b"" for prefix in prefixes}
+    else:
+        delete_keys += [records.format_copy_key(key) for key in keys if key.startswith(JOB_PREFIX)]
+    if keys or prefixes or any(_WATCH_START <= key < _WATCH_END for key in writes.puts):
+        puts[SEQUENCE_KEY] = msgspec.msgpack.encode([key for key in keys if key >= _WATCH_START])
+    return dataclasses.replace(
+        writes, puts={**writes.puts, **puts}, delete_keys=delete_keys, failure_key=SEQUENCE_KEY
+    )
 
 
 def _split_scan(entries: list[Entry]) -> tuple[dict[str, int], Changes]:
     """Each key appears once without its value, and a changed key again with it."""
     revisions: dict[str, int] = {}
     changes: Changes = {}
-    for key, value, revision in entries:
+    for key, value, revision, _ in entries:
         if key in revisions:
             changes[key] = value
-        elif key.startswith(STATE_PREFIX):
+        else:
             revisions[key] = revision
     return revisions, changes
-
-
-def _omit_unchanged(changes: Changes, values: Mapping[str, bytes]) -> Changes:
-    return {key: value for key, value in changes.items() if value != values.get(key)}

@@ -1,28 +1,32 @@
 """A node's connection to the cluster's state: heartbeats, linearizable reads and fenced writes.
 
-A node runs one transaction at a time, which writes its heartbeat and reads the changed keys. Each
-includes a delete, so that it goes through the Raft log. A caller joins only a transaction that
-starts after the call.
+A watch delivers the changes. One transaction at a time writes the node's heartbeat and serves the
+reads. It includes a delete, so that it goes through the Raft log, and a caller joins only one that
+starts after the call. Commits run beside it, so they delay neither heartbeats nor each other.
 """
 
 import asyncio
 import contextlib
 import dataclasses
 import logging
+import math
 import time
+import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
 from msgspec import structs
 
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.nodes import Node
+from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.etcd.transactions import MetadataStore, Transaction
 from rookfl.storage.state import checksums, job_records, records
+from rookfl.storage.state.commit_queue import CommitQueue
 from rookfl.storage.state.events import SnapshotEvents
-from rookfl.storage.state.liveness import ClusterClock, FailureDetector
+from rookfl.storage.state.liveness import ClusterClock
 from rookfl.storage.state.local_status import LocalStatus
+from rookfl.storage.state.membership import HeartbeatReader, create_membership
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import Changes, StateReplica
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
@@ -40,8 +44,12 @@ TransactionRunner = Callable[[Transaction], Awaitable[Snapshot]]
 CommitInterceptor = Callable[[Transaction, TransactionRunner], Awaitable[Snapshot]]
 
 
+class _JobLock(asyncio.Lock):
+    owner: asyncio.Task[object] | None = None
+
+
 class ClusterView:
-    """Runs one transaction at a time, so `snapshot` never moves backward."""
+    """`snapshot` never moves backward."""
 
     def __init__(
         self,
@@ -64,12 +72,16 @@ class ClusterView:
         # variable would also reach the leader's tasks, which a snapshot listener starts.
         self.commit_interceptors: dict[asyncio.Task[object] | None, CommitInterceptor] = {}
 
-        self._detector = FailureDetector(timeout_seconds, 1.5 * self.poll_seconds)
-        self._replica = StateReplica(store)
-        self._lock = asyncio.Lock()
-        # Commits queue here, so that a heartbeat waits for at most one of them.
-        self._commit_lock = asyncio.Lock()
-        self._commit_lock_owner: asyncio.Task[object] | None = None
+        # Few nodes are coordinators, and their failure delays every job.
+        self._heartbeat_seconds = self.poll_seconds * (1 if node.role == "coordinator" else 2)
+        self._heartbeats = HeartbeatReader(node, self._heartbeat_seconds, timeout_seconds)
+        self._last_heartbeat: Heartbeat | None = None
+        self._heartbeat_at = -math.inf
+        self._replica = StateReplica(store, self.poll_seconds)
+        self._commit_queue = CommitQueue(self._run_commit)
+        self._job_locks = weakref.WeakValueDictionary[str, _JobLock]()
+        # Every audited commit compares the head of the audit log.
+        self._audit_lock = asyncio.Lock()
         self._read_requested = asyncio.Event()
         self._read_timer: asyncio.TimerHandle | None = None
         self._read_due_at = 0.0
@@ -96,19 +108,33 @@ class ClusterView:
     @property
     def has_classified_nodes(self) -> bool:
         """Whether a node that is not in `snapshot.live_nodes` is known to be down."""
-        return self._detector.has_classified_all()
+        return self._heartbeats.detector.has_classified_all()
 
     async def run(self) -> None:
-        while True:
-            self._read_requested.clear()
-            # A node that resumes after its removal must not write from its old snapshot.
-            expected = self.snapshot.get_expected(records.NODE_PREFIX + self.node.name)
-            try:
-                await self._run_transaction(Transaction((), expected, self._create_heartbeat()))
-            except UnavailableError:
-                await asyncio.sleep(_RETRY_SECONDS)
-                continue
-            await wait_for_event(self._read_requested, self.poll_seconds)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._replica.follow_changes(self._adopt_events, self.request_read))
+            while True:
+                self._read_requested.clear()
+                try:
+                    await self._run_read()
+                except UnavailableError:
+                    await asyncio.sleep(_RETRY_SECONDS)
+                    continue
+                await wait_for_event(self._read_requested, self._get_idle_seconds())
+
+    def _get_idle_seconds(self) -> float:
+        """Return the time until the next heartbeat, which is shorter if others wait for it."""
+        last, status, now = self._last_heartbeat, self.status, asyncio.get_running_loop().time()
+        is_settled = (
+            last is not None
+            and self.is_ready
+            and last.is_ready
+            and set(last.jobs_with_candidates).issuperset(status.jobs_with_candidates)
+            and last.job_failures.keys() == status.job_failures.keys()
+        )
+        if is_settled:
+            return self._heartbeat_at + self._heartbeat_seconds - now
+        return self._started_at + self.poll_seconds - now
 
     def request_read(self) -> None:
         self._read_requested.set()
@@ -192,83 +218,125 @@ class ClusterView:
     ) -> Snapshot:
         """Run a `Transaction`, and return the snapshot that shows its outcome."""
         writes = Transaction((), expected, _encode_puts(puts), delete_prefixes, delete_keys)
-        async with self.lock_commits():
+        job_key = next((key for key in expected if key.startswith(records.JOB_PREFIX)), None)
+        async with contextlib.AsyncExitStack() as stack:
+            if job_key:
+                await stack.enter_async_context(self.lock_job(job_records.parse_job_id(job_key)))
             if intercept_commit := self.commit_interceptors.get(asyncio.current_task()):
-                return await intercept_commit(writes, self._run_transaction)
-            return await self._run_transaction(writes)
+                await stack.enter_async_context(self._audit_lock)
+                return await intercept_commit(writes, self._queue_commit)
+            return await self._queue_commit(writes)
 
     @contextlib.asynccontextmanager
-    async def lock_commits(self) -> AsyncIterator[None]:
-        """Wait for the queued commits, so that this task's `commit` is the next. It is reentrant.
+    async def lock_job(self, job_id: str) -> AsyncIterator[None]:
+        """Wait for this node's commits that compare the job's record. It is reentrant.
 
-        A write that is derived from `snapshot` inside the block does not age in the queue.
+        Only another node can then outdate a write that is derived from `snapshot`.
         """
-        if (task := asyncio.current_task()) is self._commit_lock_owner:
+        lock = self._job_locks.setdefault(job_id, _JobLock())
+        if (task := asyncio.current_task()) is lock.owner:
             yield
             return
-        async with self._commit_lock:
-            self._commit_lock_owner = task
+        async with lock:
+            lock.owner = task
             try:
                 yield
             finally:
-                self._commit_lock_owner = None
+                lock.owner = None
 
-    async def _run_transaction(self, writes: Transaction) -> Snapshot:
-        async with self._lock:
-            self._started_count += 1
-            self._started_at = asyncio.get_running_loop().time()
-            if self._read_timer is not None:
-                self._read_timer.cancel()
-                self._read_timer = None
-            try:
-                changes = await self._replica.run_transaction(writes, self.snapshot)
-            except UnavailableError as error:
-                if self._error is None:
-                    logger.warning("lost the connection to etcd: %s", error)
-                    self.events.publish_disconnection()
-                self._error = error
-                self.events.changed.notify()
-                raise
-            self._adopt_changes(changes)
-            return self.snapshot
+    async def _queue_commit(self, writes: Transaction) -> Snapshot:
+        await self._commit_queue.commit_writes(writes)
+        return self.snapshot
 
-    def _create_heartbeat(self) -> dict[str, bytes]:
+    async def _run_commit(self, writes: Transaction) -> bool:
+        snapshot, is_applied = await self._run_transaction(writes, heartbeat_names=())
+        self._publish_snapshot(snapshot)
+        return is_applied
+
+    async def _run_read(self) -> None:
+        self._started_count += 1
+        self._started_at = now = asyncio.get_running_loop().time()
+        if self._read_timer is not None:
+            self._read_timer.cancel()
+            self._read_timer = None
+        puts = self._create_heartbeat(now)
+        # A node that resumes after its removal must not write from its old snapshot.
+        expected = self.snapshot.get_expected(records.NODE_PREFIX + self.node.name) if puts else {}
+        names = self._heartbeats.select_names(self.snapshot, now)
+        snapshot, _ = await self._run_transaction(Transaction((), expected, puts), names)
+        self._snapshot_number = self._started_count
+        self._publish_snapshot(snapshot)
+
+    async def _run_transaction(
+        self, writes: Transaction, heartbeat_names: Sequence[str] | None
+    ) -> tuple[Snapshot, bool]:
+        """Return the snapshot to publish, and whether `writes` was applied."""
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
+        try:
+            outcome = await self._replica.run_transaction(writes, self.snapshot, heartbeat_names)
+        except UnavailableError as error:
+            if self._error is None:
+                logger.warning("lost the connection to etcd: %s", error)
+                self.events.publish_disconnection()
+            self._error, self._last_heartbeat = error, None
+            self.events.changed.notify()
+            raise
+        if self._error is not None:
+            logger.info("connected to etcd")
+            self._error = None
+        snapshot = self._update_snapshot(outcome.changes)
+        if (has_all_heartbeats := heartbeat_names is None or outcome.is_scan) or heartbeat_names:
+            self.clock.observe_heartbeats(snapshot.heartbeats.values(), started_at)
+            self._heartbeats.observe_snapshot(snapshot, has_all_heartbeats, get_time())
+        return snapshot, outcome.is_applied
+
+    def _create_heartbeat(self, now: float) -> dict[str, bytes]:
+        """Return nothing if a recent heartbeat says the same."""
         # Before the first read the cluster time is unknown, and writing it would overwrite this
         # node's last heartbeat, which may hold the highest time. After an error, a node whose
         # requests reach etcd but whose replies are lost must not look alive.
         if not (self.is_connected and self.is_member):
+            self._last_heartbeat = None
             return {}
         if not self.clock.has_recent_read:
             self.request_read()
-        node = self.node
-        heartbeat = self.status.create_heartbeat(
-            node.instance, self.clock.get_heartbeat_time(), self.is_ready
-        )
-        if stored := self.snapshot.heartbeats.get(node.name):
+        node, snapshot = self.node, self.snapshot
+        heartbeat = self.status.create_heartbeat(node.instance, 0.0, self.is_ready)
+        if stored := snapshot.heartbeats.get(node.name):
             is_own = stored.instance == node.instance
             predecessor_time = stored.predecessor_time if is_own else stored.cluster_time
             heartbeat = structs.replace(heartbeat, predecessor_time=predecessor_time)
+        if snapshot.leader.instance == node.instance and self.has_classified_nodes:
+            heartbeat = structs.replace(heartbeat, membership=create_membership(snapshot))
+        is_registered = snapshot.nodes.get(node.name) == node
+        is_recent = now < self._heartbeat_at + 0.75 * self._heartbeat_seconds
+        if is_registered and is_recent and heartbeat == self._last_heartbeat:
+            return {}
+        self._last_heartbeat, self._heartbeat_at = heartbeat, now
+        heartbeat = structs.replace(heartbeat, cluster_time=self.clock.get_heartbeat_time())
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
-        if self.snapshot.nodes.get(node.name) != node:
+        if not is_registered:
             puts[records.NODE_PREFIX + node.name] = node
         return {key: encode_record(record) for key, record in puts.items()}
 
-    def _adopt_changes(self, changes: Changes) -> None:
-        if self._error is not None:
-            logger.info("connected to etcd")
-            self._error = None
+    def _adopt_events(self, changes: Changes) -> None:
+        self._publish_snapshot(self._update_snapshot(changes))
+
+    def _update_snapshot(self, changes: Changes) -> Snapshot:
+        values = self.snapshot.values
+        changes = {key: value for key, value in changes.items() if value != values.get(key)}
+        return update_snapshot(self.snapshot, changes)
+
+    def _publish_snapshot(self, snapshot: Snapshot) -> None:
         previous = self.snapshot
-        snapshot = update_snapshot(previous, changes)
         for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
             logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
-        self.clock.observe_heartbeats(snapshot.heartbeats.values(), self._started_at)
-        self._detector.observe_heartbeats(snapshot.heartbeats, asyncio.get_running_loop().time())
-        live_instances = self._detector.get_live_instances()
+        live_instances = self._heartbeats.detector.get_live_instances()
         live_nodes = {
             n.instance: n for n in snapshot.nodes.values() if n.instance in live_instances
         }
         self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
-        self._snapshot_number = self._started_count
         self.events.publish_snapshot(previous, self.snapshot)
 
 

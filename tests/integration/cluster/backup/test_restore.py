@@ -22,7 +22,6 @@ from rookfl.storage.blobs import PAGES_VERSION, BlobStore
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.records import JOB_PREFIX, decode_job, encode_record
-from rookfl.storage.state.replica import _TRUNCATION_KEY
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, decode_values
 from testkit.operations import delete_job, run_command
@@ -123,8 +122,7 @@ async def test_backup_fails_if_it_omits_an_undecodable_job(create_cluster, trans
     config = job.cluster.read_node_config(job.cluster.coordinator_names[0])
     async with aiohttp.ClientSession() as session:
         store = EtcdStore(session, config.etcd_endpoints, config.etcd_prefix, 60)
-        # A truncation of the change log makes every node scan the job records.
-        await store.transact(Transaction(key, puts={key: b"corrupt", _TRUNCATION_KEY: b""}))
+        await store.transact(Transaction(key, puts={key: b"corrupt"}))
 
     output = await run_command(job, "backup", "create", tmp_path, expected_code=1)
     assert "job 'corrupt' is not saved" in output
