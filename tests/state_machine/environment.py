@@ -161,6 +161,8 @@ class Environment:
         # The events of the recent revisions.
         self.watches, self.history = [], collections.deque(maxlen=64)
         self.blocked_links = set()
+        # By host name: the seconds for which its watch lags.
+        self.event_delays = {}
         # Called with the values before and after each write, and before each message is delivered.
         self.write_listeners = []
         self.message_listeners = []
@@ -291,7 +293,7 @@ class Environment:
 
         if entries and not (self.anomaly_rate and self.rng.random() < self.anomaly_rate):
             watch.sent.append(entries)
-            self._schedule(deliver_events)
+            self._schedule(deliver_events, delay_seconds=self.event_delays.get(watch.name))
 
     async def send(self, source, target, handler, timeout_seconds):
         loop = asyncio.get_running_loop()

@@ -11,7 +11,7 @@ from rookfl.core.rounds.nodes import get_node_name
 from tests.state_machine import environment as environments
 from tests.state_machine.devices import Device, History
 from tests.state_machine.environment import Environment
-from tests.state_machine.schedule import CONFIG, create_job
+from tests.state_machine.schedule import CONFIG, DEVICE_COUNT, create_job
 from tests.state_machine.virtual_loop import VirtualLoop
 
 REGION_COUNT = 3
@@ -23,7 +23,12 @@ PORTFOLIO_CONFIG = structs.replace(CONFIG, cohort_size=4, quorum=4, deadline_sec
 class ReliableDevice(Device):
     async def _participate(self, assignment):
         await asyncio.sleep(TRAINING_SECONDS)
-        await self._upload(assignment, self._create_update(assignment))
+        update_id = self._create_update(assignment)
+        # `Device` may repeat an accepted upload for seconds, which would delay its next round.
+        task = asyncio.create_task(self._upload(assignment, update_id))
+        while not (task.done() or self._history.updates[update_id].receipts):
+            await asyncio.wait([task], timeout=0.1)
+        task.cancel()
 
 
 class Portfolio(Environment):
@@ -38,7 +43,7 @@ class Portfolio(Environment):
     async def add_job(self, job_id):
         await create_job(self, job_id, PORTFOLIO_CONFIG)
         history = self.histories[job_id] = History(job_id)
-        devices = (ReliableDevice(self, history, str(index)) for index in range(4))
+        devices = (ReliableDevice(self, history, str(index)) for index in range(DEVICE_COUNT))
         self._tasks += [asyncio.create_task(device.run()) for device in devices]
 
     def get_snapshot(self):

@@ -9,7 +9,6 @@ import pytest
 
 from rookfl.core.devices import selection
 from rookfl.protocol.device import Assignment, CheckIn, Rejection
-from tests.state_machine.environment import Environment
 from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG
 
@@ -51,7 +50,9 @@ async def run_device(check_ins, index, group, latency_seconds, invitations):
                 await asyncio.sleep(delay_seconds + latency_seconds)
 
 
-def check_equal_invitations(latency_seconds=0, period_seconds=8, window_seconds=1, host_count=3):
+def check_equal_invitations(
+    latency_seconds=0, period_seconds=8, window_seconds=1, host_count=3, event_delay_seconds=None
+):
     invitations = {"eager": set(), "polite": set()}
 
     async def run_rounds(environment):
@@ -67,6 +68,7 @@ def check_equal_invitations(latency_seconds=0, period_seconds=8, window_seconds=
         commands = environment.get_hosts("coordinator")[0].service.commands
         await commands.create_job(JOB_ID, config, {"weights": np.zeros(4, np.float32)})
         hosts = environment.get_hosts("aggregator")
+        environment.event_delays = {host.name: event_delay_seconds for host in hosts}
         tasks = []
         for index, group in itertools.product(range(PAIR_COUNT), invitations):
             check_ins = hosts[index % host_count].service.check_ins
@@ -82,15 +84,8 @@ def check_equal_invitations(latency_seconds=0, period_seconds=8, window_seconds=
     assert len(invitations["polite"]) == len(ROUND_IDS) * COHORT_SIZE / 2
 
 
-def test_slot_before_the_aggregator_knows_the_selection_counts_for_no_device(monkeypatch):
-    send_events = Environment.send_events
-
-    def drop_events(environment, watch, entries):
-        if not watch.name.startswith("aggregator"):
-            send_events(environment, watch, entries)
-
-    monkeypatch.setattr(Environment, "send_events", drop_events)
-    check_equal_invitations()
+def test_slot_before_the_aggregator_knows_the_selection_counts_for_no_device():
+    check_equal_invitations(event_delay_seconds=0.2)
 
 
 @pytest.mark.parametrize("window_seconds", [1, 5])

@@ -45,6 +45,7 @@ def test_device_does_not_score_its_entry_job_after_an_arm_is_created():
         for task in fleet.tasks.values():
             task.cancel()
         targeting = TargetingConfig(entry_job=JOB_ID, locales=("hi",))
+        environment.event_delays[host.name] = 0.2
         await create_job(environment, "arm", JobConfig(COHORT_SIZE, targeting=targeting))
         assert "arm" not in host.view.snapshot.jobs
 

@@ -127,7 +127,7 @@ class Aggregator:
                 ranks = self.check_ins.fleet_sampler.list_scaled_ranks(request.job_id)
                 return msgspec.msgpack.encode(ranks)
             case TakeSlots():
-                return msgspec.msgpack.encode(self.check_ins.candidates.take_slots())
+                return msgspec.msgpack.encode(self.check_ins.candidates.take_slots(request.job_ids))
             case GetReadiness():
                 return msgspec.msgpack.encode(self.check_ins.invitees.report_readiness(request))
             case GetArrivals():

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import deque
+from collections.abc import Callable
 
 from rookfl.core.rounds.nodes import Heartbeat, get_node_name
 from rookfl.node.peers.transport import PeerTransport
@@ -22,7 +23,13 @@ _LATE_COUNT = 3
 class ElectionDelay:
     """A busy leader's heartbeats come late before it is silent. Those of a failed one just stop."""
 
-    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: PeerTransport,
+        get_instance: Callable[[Snapshot], str | None] = lambda snapshot: snapshot.leader.instance,
+    ) -> None:
+        self._get_instance = get_instance
         self._transport = transport
         self._timeout_seconds = view.timeout_seconds
         self._get_time = asyncio.get_running_loop().time
@@ -48,7 +55,7 @@ class ElectionDelay:
         )
 
     def _observe_snapshot(self, snapshot: Snapshot) -> None:
-        now, instance = self._get_time(), snapshot.leader.instance or ""
+        now, instance = self._get_time(), self._get_instance(snapshot) or ""
         heartbeat = snapshot.heartbeats.get(get_node_name(instance))
         heartbeat = heartbeat if heartbeat and heartbeat.instance == instance else None
         if now > self._observed_at + self._timeout_seconds:

@@ -14,12 +14,13 @@ from rookfl.coordinator.evaluations.commands import EvaluationCommands
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.coordinator.leader.maintenance import JobMaintenance
-from rookfl.coordinator.leader.term import LeaderTerm
+from rookfl.coordinator.leader.term import JobTerms
+from rookfl.coordinator.leader_placement import LeaderPlacement
 from rookfl.coordinator.releases.commands import ReleaseCommands
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.coordinator.replication.recovery import BlobRecovery
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.coordinator.rolling_upgrade import find_unupgraded_coordinator, yield_leadership
+from rookfl.coordinator.rolling_upgrade import yield_leadership
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.nodes import Leader
 from rookfl.node.config import PLUGIN_TIMEOUT_SECONDS
@@ -33,6 +34,7 @@ from rookfl.node.reachability import monitor_resignation
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state import records
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
@@ -62,7 +64,7 @@ class Coordinator:
         self.forecaster = DiskForecaster(view, store)
         self._transport = transport
         self._deriver = VersionDeriver(view, transport, key_holders, self.replicator)
-        self._create_driver = partial(
+        create_driver = partial(
             JobDriver,
             view,
             transport,
@@ -71,6 +73,8 @@ class Coordinator:
             self._deriver,
             plugin_timeout_seconds,
         )
+        self._terms = JobTerms(view, transport, self.replicator.count_coordinators, create_driver)
+        self._placement = LeaderPlacement(view, transport)
         self._recovery = BlobRecovery(view, store, self.replicator)
 
     async def run(self) -> None:
@@ -78,6 +82,8 @@ class Coordinator:
             task_group.create_task(self._recovery.run())
             task_group.create_task(JobMaintenance(self.view, self.replicator).run())
             task_group.create_task(self._run_elections())
+            task_group.create_task(self._terms.run())
+            task_group.create_task(self._placement.run())
             task_group.create_task(yield_leadership(self.view))
             task_group.create_task(
                 monitor_resignation(self.view, self._transport, self.replicator.count_coordinators)
@@ -131,27 +137,22 @@ class Coordinator:
                     and leader_node != view.node
                     and not delay.is_active()
                 ):
-                    snapshot = await view.commit(
+                    await view.commit(
                         snapshot.get_expected(records.LEADER_KEY),
                         {records.LEADER_KEY: Leader(snapshot.leader.term + 1, view.node.instance)},
                     )
-                is_leader = snapshot.leader.instance == view.node.instance
-                if is_leader and not find_unupgraded_coordinator(snapshot):
-                    await self._drive_jobs(snapshot.leader)
+                elif self._terms.is_partitioned():
+                    await self._resign(snapshot)
 
-    async def _drive_jobs(self, leader: Leader) -> None:
+    async def _resign(self, snapshot: Snapshot) -> None:
+        """This node reaches etcd but not its peers. Another coordinator may reach both."""
         view = self.view
-        logger.info("leading term %d", leader.term)
-        term = LeaderTerm(
-            view, self._transport, self.replicator.count_coordinators, self._create_driver
-        )
-        await term.run(leader)
-        logger.info("stopped leading term %d", leader.term)
-        if view.snapshot.leader == leader:
-            # This node reaches etcd but not its peers. Another coordinator may reach both.
-            view.status.record_resignation(asyncio.get_running_loop().time())
+        # The cluster's leader learns of this from the heartbeat, and moves this node's jobs.
+        view.status.record_resignation(asyncio.get_running_loop().time())
+        if snapshot.leader.instance == view.node.instance:
+            logger.info("resigning from term %d", snapshot.leader.term)
             await view.commit(
-                {records.LEADER_KEY: records.encode_record(leader)},
-                {records.LEADER_KEY: Leader(leader.term + 1)},
+                snapshot.get_expected(records.LEADER_KEY),
+                {records.LEADER_KEY: Leader(snapshot.leader.term + 1)},
             )
             await asyncio.sleep(_ELECTION_PAUSE_FACTOR * view.timeout_seconds)

@@ -158,6 +158,8 @@ class JobStatus(Struct, frozen=True):
     releases: History = ()
     # The start and the exclusive end of each range of version numbers that a restore has skipped.
     version_gaps: VersionGaps = ()
+    # The name of the live coordinator that runs the job's rounds.
+    leader: str | None = None
 
     @property
     def numbering(self) -> VersionNumbering:

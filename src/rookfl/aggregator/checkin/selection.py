@@ -61,9 +61,9 @@ class CandidateService:
             return {}
         return pool.report_candidates(request.is_evaluation, request.active_round_id)
 
-    def take_slots(self) -> dict[str, set[int]]:
-        slots, self._seen_slots = self._seen_slots, {}
-        return slots
+    def take_slots(self, job_ids: list[str] | None) -> dict[str, set[int]]:
+        taken_ids = self._seen_slots.keys() & (self._seen_slots if job_ids is None else job_ids)
+        return {job_id: self._seen_slots.pop(job_id) for job_id in sorted(taken_ids)}
 
     def record_slot(self, job: Job, job_key: bytes, device_id: str, slots: Slots) -> None:
         """Add an unused slot to the supply of a steered job, whether or not it is needed now."""

@@ -312,7 +312,9 @@ def _get_status(
     snapshot: Snapshot, role: OperatorRole, job: Job, disk: operator.DiskForecast
 ) -> dict[str, Any]:
     has_metric_values = can_disclose("metric_values", role, job.is_private)
+    leader = snapshot.live_nodes.get(snapshot.get_job_leader(job.job_id).instance or "")
     status = JobStatus(
+        leader=leader.name if leader else None,
         job_id=job.job_id,
         config=job.config,
         next_config=job.next_config,

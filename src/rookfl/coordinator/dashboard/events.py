@@ -64,6 +64,12 @@ def _find_model_changes(previous: Job, job: Job) -> Iterator[tuple[str, str]]:
 
 def _find_job_changes(before: Snapshot, after: Snapshot, job_id: str) -> Iterator[Change]:
     previous, job = before.jobs[job_id], after.jobs[job_id]
+    leader = after.job_leaders.get(job_id)
+    if leader and leader.instance and leader != before.job_leaders.get(job_id):
+        message = f"{get_node_name(leader.instance)} became the leader of job {job_id}"
+        yield Change(
+            f"leader/{job_id}/{leader.term}/{leader.instance}", "leader_elected", message, job_id
+        )
     if job.state != previous.state or job.state_change_count > previous.state_change_count:
         key = f"job/{job_id}/{job.state}/{job.salt_digest[:16]}/{job.state_change_count}"
         message = f"job {job_id} is {job.state} at version {job.latest.version}"

@@ -53,11 +53,18 @@ class PaceSteering:
             await asyncio.sleep(_POLL_SECONDS)
             with isolate_errors("steering check-ins"), contextlib.suppress(UnavailableError):
                 self._view.check_connection()
-                if any(job.config.is_steered for job in self._view.snapshot.jobs.values()):
-                    await self._update_jobs()
+                snapshot, instance = self._view.snapshot, self._view.node.instance
+                job_ids = [
+                    job_id
+                    for job_id, job in snapshot.jobs.items()
+                    if job.config.is_steered
+                    and snapshot.get_job_leader(job_id).instance == instance
+                ]
+                if job_ids:
+                    await self._update_jobs(job_ids)
 
-    async def _update_jobs(self) -> None:
-        replies = await call_aggregators(self._view, self._transport, TakeSlots())
+    async def _update_jobs(self, job_ids: list[str]) -> None:
+        replies = await call_aggregators(self._view, self._transport, TakeSlots(job_ids))
         tags: dict[str, list[int]] = defaultdict(list)
         for reply in replies.values():
             for job_id, job_tags in _SLOTS_DECODER.decode(reply).items():

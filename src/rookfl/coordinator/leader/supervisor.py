@@ -41,6 +41,10 @@ class JobSupervisor:
         # The same for unexpected errors only. A wait, as for storage, is no evidence of a defect.
         self._defect_since: float | None = None
 
+    @property
+    def is_failing(self) -> bool:
+        return self._failing_since is not None
+
     def wake(self) -> None:
         self._woken.set()
 

@@ -8,7 +8,7 @@ from rookfl.core.rounds.nodes import Leader, Node
 
 
 class JobAssignment(Struct, frozen=True):
-    # Its `term` is the job's epoch, which rises with every change of the leader.
+    # The job's own, or else the cluster's.
     leader: Leader
     # The etcd comparison that fails once `leader` is deposed.
     fence: Mapping[str, bytes | None]

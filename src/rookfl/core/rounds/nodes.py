@@ -91,6 +91,9 @@ class Heartbeat(Struct, frozen=True):
     # The `cluster_time` of the last heartbeat of this node's previous instance.
     predecessor_time: float = 0.0
     membership: Membership | None = None
+    # Of a coordinator. See `LocalStatus`.
+    is_compiling: bool = False
+    has_resigned: bool = False
 
     def get_return_times(self, job_id: str) -> ReturnTimes:
         return self.return_times.get(job_id, self.return_times.get("", ReturnTimes()))

@@ -4,7 +4,7 @@ from rookfl.node.peers import PeerRequest
 
 
 class ReadState(PeerRequest, frozen=True):
-    """To an aggregator: etcd has changed. This only saves it the wait for its next poll."""
+    """To an aggregator: etcd has changed. Only a leader of format 5 sends it."""
 
 
 class GetActivity(PeerRequest, frozen=True):

@@ -44,6 +44,9 @@ class GetFleetRanks(PeerRequest, frozen=True):
 class TakeSlots(PeerRequest, frozen=True):
     """To an aggregator. The reply has, by job, the unused slots seen since the last request."""
 
+    # Those that the caller leads. A leader of format 5 leads all, and sends none.
+    job_ids: list[str] | None = None
+
 
 class GetReadiness(PeerRequest, frozen=True):
     """To an aggregator. The reply has a `Readiness` for each of these invited rounds."""

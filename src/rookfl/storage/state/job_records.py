@@ -41,7 +41,7 @@ def list_job_keys(job_id: str) -> list[str]:
 
 
 def parse_job_id(key: str) -> str:
-    """`key` is that of one of a job's records, or of a shard's head."""
+    """`key` is that of one of a job's records, of its leader, or of a shard's head."""
     return key.split("/")[2]
 
 

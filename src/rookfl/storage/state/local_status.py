@@ -81,4 +81,6 @@ class LocalStatus:
             coordinator_urls=dict(self.coordinator_urls) or None,
             health=self.health,
             return_times=self.return_times,
+            is_compiling=self.is_compiling,
+            has_resigned=self.resigned_at > -math.inf,
         )

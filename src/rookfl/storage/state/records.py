@@ -29,6 +29,7 @@ CLUSTER_KEY_ID_KEY = "state/cluster-key-id"
 NODE_PREFIX = "state/nodes/"
 HEARTBEAT_PREFIX = "state/heartbeats/"
 JOB_PREFIX = "state/jobs/"
+JOB_LEADER_PREFIX = "state/job-leaders/"
 SHARD_PREFIX = "state/shards/"
 CHANGE_PREFIX = "changes/"
 

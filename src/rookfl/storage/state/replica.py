@@ -39,7 +39,12 @@ logger = logging.getLogger(__name__)
 SEQUENCE_KEY = STATE_PREFIX + "sequence"
 
 _WATCH_START, _WATCH_END = get_prefix_end(HEARTBEAT_PREFIX), get_prefix_end(STATE_PREFIX)
-_LONG_LIVED_PREFIXES = JOB_PREFIX, records.NODE_PREFIX, records.LEADER_KEY
+_LONG_LIVED_PREFIXES = (
+    JOB_PREFIX,
+    records.JOB_LEADER_PREFIX,
+    records.NODE_PREFIX,
+    records.LEADER_KEY,
+)
 _MIN_TRANSACTIONS_PER_SCAN = 40
 
 # By key. None is a deletion. A value may equal the previous one.

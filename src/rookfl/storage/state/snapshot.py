@@ -30,6 +30,8 @@ class Snapshot:
     # The stored bytes by key, for use as the expected values of a transaction.
     values: Mapping[str, bytes] = field(default_factory=dict)
     leader: Leader = field(default_factory=Leader)
+    # By job ID. `leader` leads all other jobs.
+    job_leaders: Mapping[str, Leader] = field(default_factory=dict)
     nodes: Mapping[str, Node] = field(default_factory=dict)
     heartbeats: Mapping[str, Heartbeat] = field(default_factory=dict)
     jobs: Mapping[str, Job] = field(default_factory=dict)
@@ -39,7 +41,7 @@ class Snapshot:
     live_nodes: Mapping[str, Node] = field(default_factory=dict)
     # By job ID: why this node cannot decode the job's records. Such a job is not in `jobs`.
     unreadable_jobs: Mapping[str, str] = field(default_factory=dict)
-    # The jobs whose record or shard heads differ from those of the previous snapshot.
+    # The jobs whose records, leader or shard heads differ from those of the previous snapshot.
     changed_job_ids: Sequence[str] = ()
     # Caches by job ID.
     _assigned_aggregators: dict[str, Mapping[str, Node]] = field(
@@ -135,9 +137,15 @@ class Snapshot:
         return limits
 
     def get_job_assignment(self, job_id: str) -> JobAssignment:
-        """Every job has the cluster's leader, and so does an unknown ID."""
-        fence = self.get_expected(records.LEADER_KEY)
-        return JobAssignment(self.leader, fence, self._get_assigned_aggregators(job_id))
+        """A job without a leader of its own has the cluster's, and so does an unknown ID."""
+        fence = self.get_expected(records.JOB_LEADER_PREFIX + job_id)
+        if job_id not in self.job_leaders:
+            fence |= self.get_expected(records.LEADER_KEY)
+        aggregators = self._get_assigned_aggregators(job_id)
+        return JobAssignment(self.get_job_leader(job_id), fence, aggregators)
+
+    def get_job_leader(self, job_id: str) -> Leader:
+        return self.job_leaders.get(job_id, self.leader)
 
     def is_assigned(self, job_id: str, node: Node) -> bool:
         """Return whether the aggregator `node` works for the job, once it is live."""
@@ -341,7 +349,7 @@ def update_snapshot(previous: Snapshot, changes: Mapping[str, bytes | None]) -> 
         }
 
     values = _merge_changes(previous.values, changes)
-    job_prefixes = records.JOB_PREFIX, records.SHARD_PREFIX
+    job_prefixes = records.JOB_PREFIX, records.JOB_LEADER_PREFIX, records.SHARD_PREFIX
     job_ids = sorted(
         {job_records.parse_job_id(key) for key in changes if key.startswith(job_prefixes)}
     )
@@ -360,6 +368,9 @@ def update_snapshot(previous: Snapshot, changes: Mapping[str, bytes | None]) -> 
     return Snapshot(
         values=values,
         leader=decode_changes(records.LEADER_KEY, Leader).get("", previous.leader) or Leader(),
+        job_leaders=_merge_changes(
+            previous.job_leaders, decode_changes(records.JOB_LEADER_PREFIX, Leader)
+        ),
         nodes=_merge_changes(previous.nodes, decode_changes(records.NODE_PREFIX, Node)),
         heartbeats=_merge_changes(
             previous.heartbeats, decode_changes(records.HEARTBEAT_PREFIX, Heartbeat)

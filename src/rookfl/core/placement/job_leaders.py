@@ -1,0 +1,72 @@
+"""Which coordinator leads each job (journal/control-plane.md)."""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
+
+from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.jobs import Job
+
+# A job with fewer recent rounds costs its leader too little to be worth a move.
+_MIN_RECENT_ROUND_COUNT = 3
+_RECENT_SECONDS = 120.0
+# This many devices cost a leader as much as the rest of a round.
+_DEVICES_PER_LOAD_UNIT = 3000
+# Until then a leader has gathered nothing about an open round that its successor would lack.
+_MAX_MOVABLE_AGE_SECONDS = 1.0
+
+
+class LedJob(NamedTuple):
+    job_id: str
+    # The instance of its leader.
+    leader: str
+    load: float
+    is_movable: bool
+
+
+def estimate_load(job: Job, now: float) -> float:
+    times = [round_.phase_started_at for round_ in job.ended_rounds[-_MIN_RECENT_ROUND_COUNT:]]
+    is_busy = len(times) == _MIN_RECENT_ROUND_COUNT and min(times) > now - _RECENT_SECONDS
+    return (is_busy and job.is_running) * (1 + job.config.cohort_size / _DEVICES_PER_LOAD_UNIT)
+
+
+def is_movable(job: Job, now: float) -> bool:
+    """Whether a change of the leader would delay no round. Any moment is safe."""
+    if (active := job.active_round) is None:
+        return not (job.invited_rounds or estimate_load(job, now))
+    return active.phase is Phase.OPEN and now < active.phase_started_at + _MAX_MOVABLE_AGE_SECONDS
+
+
+def plan_moves(
+    jobs: Sequence[LedJob],
+    cluster_leader: str,
+    candidates: Collection[str],
+    failed: Collection[str],
+) -> dict[str, str]:
+    """Return the new leaders by job ID. `candidates` should lead, and `failed` cannot.
+
+    `cluster_leader` is next to etcd's leader, which saves a round trip per commit. It therefore
+    wins every tie, keeps its largest job, and leads the jobs without load.
+    """
+    loads = dict.fromkeys([cluster_leader, *sorted(candidates)], 0.0)
+    for job in jobs:
+        if job.leader in loads:
+            loads[job.leader] += job.load
+    jobs = sorted(jobs, key=lambda job: (-job.load, job.job_id))
+    largest = next((job for job in jobs if job.leader == cluster_leader), None)
+    moves = {}
+    for job in sorted(jobs, key=lambda job: job.leader not in failed):
+        if job is not largest and (job.is_movable or job.leader in failed):
+            target = _choose_leader(job, loads) if job.load else cluster_leader
+            if target != job.leader:
+                moves[job.job_id] = target
+                loads[target] += job.load
+                if job.leader in loads:
+                    loads[job.leader] -= job.load
+    return moves
+
+
+def _choose_leader(job: LedJob, loads: Mapping[str, float]) -> str:
+    """A move between candidates must lower the higher load, so no job returns."""
+    target = min(loads, key=loads.__getitem__)
+    is_gain = job.leader not in loads or loads[job.leader] - loads[target] > 1.5 * job.load
+    return target if is_gain else job.leader
