@@ -3,7 +3,10 @@
 import os
 import subprocess
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from testkit.delay_line import start_delay_line
 
 _NAMESPACE_VARIABLE = "ROOKFL_ROBUSTNESS_NAMESPACE"
 _CLIENT_ADDRESS = "10.0.0.1"
@@ -12,6 +15,7 @@ _CLIENT_ADDRESS = "10.0.0.1"
 _DROP_GATEWAY = "10.0.0.254"
 _DROP_HARDWARE_ADDRESS = "02:00:00:00:00:fe"
 _DROP_TABLE = 100
+_DELAY_DEVICE, _DELAY_TABLE = "delay0", 101
 # Listeners use ports below the ephemeral range, so a rule on these ports drops requests only.
 _LISTENER_PORTS = "1-32767"
 
@@ -77,6 +81,34 @@ class Network:
             commands.setdefault(source, []).append(rule)
         for source, rules in commands.items():
             _run_ip_commands(*rules, namespace=source)
+
+    def add_delays(self, delays: Mapping[tuple[str, str], float]) -> int:
+        """Delay each (source, destination) link by its seconds, and return the delaying PID."""
+        addresses = self.addresses
+        process_id = start_delay_line(
+            _DELAY_DEVICE,
+            {(addresses[a], addresses[b]): seconds for (a, b), seconds in delays.items()},
+        )
+        settings = {"ip_forward": 1, "conf/all/rp_filter": 0, f"conf/{_DELAY_DEVICE}/rp_filter": 0}
+        for name, value in settings.items():
+            Path("/proc/sys/net/ipv4", name).write_text(str(value))
+        _run_ip_commands(
+            f"link set {_DELAY_DEVICE} txqueuelen 10000 up",
+            f"route add default dev {_DELAY_DEVICE} table {_DELAY_TABLE}",
+            f"rule add iif bridge0 table {_DELAY_TABLE}",
+        )
+        for name in addresses:
+            routes = [
+                f"route add {addresses[b]} via {_CLIENT_ADDRESS}" for a, b in delays if a == name
+            ]
+            _run_ip_commands(*routes, namespace=name)
+        return process_id
+
+    def set_connected(self, name: str, is_connected: bool) -> None:
+        """A disconnected node's packets are lost without an error, also those of clients."""
+        _run_ip_commands(
+            f"link set {self._get_port(name)} {'master bridge0' if is_connected else 'nomaster'}"
+        )
 
     def set_rate(self, name: str, megabytes_per_second: float) -> None:
         """Limit each direction of the node's link."""

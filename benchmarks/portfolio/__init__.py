@@ -1,0 +1,1 @@
+"""Many languages at once, through the loss of a region."""

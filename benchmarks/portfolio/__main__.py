@@ -1,0 +1,177 @@
+"""24 languages train 8 MB models at once in three regions, and then one region is cut off.
+
+    python -m benchmarks.portfolio
+
+Each language has a job, and phones as in `benchmarks.production` in proportion to its cohort. The
+default cohorts are a third of 3 x 6,000, 6 x 2,000 and 15 x 600. First one job of each size runs
+alone. The last line is JSON:
+
+- `round_ratio`: the worst job's mean round beside the others, over that of its size alone.
+- `region_loss_delay_seconds`: the most that a wait for a version exceeds the job's earlier median,
+  after the region with the most leaders is cut off.
+
+A field is null if a job published nothing for `--timeout-seconds`. It needs /dev/net/tun.
+"""
+
+import asyncio
+import math
+import statistics
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from threadpoolctl import threadpool_limits
+
+from benchmarks.command_line import JobOption, ScenarioOption, parse_settings, report_summary
+from benchmarks.portfolio.languages import WARMUP_COUNT, Language, run_languages, wait_for_versions
+from benchmarks.portfolio.regions import RegionalCluster
+from rookfl.client.http.transport import HttpTransport
+from rookfl.core.config import JobConfig
+from rookfl.simulator.devices.participation import Target
+from rookfl.simulator.model import Preset, create_model
+from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.simulation import Simulation
+from rookfl.tensors import encode_tensors
+from testkit.clusters import create_operator, verify_history
+from testkit.load.load_meter import LoadMeter
+from testkit.load.server_meter import ServerMeter
+from testkit.network import enter_private_namespaces
+
+# 2 million available phones for 39,000 invited.
+_AVAILABLE_PER_INVITED = 50
+_RAMP_UP_SECONDS = 30
+_INVITED_PER_PROCESS = 500
+# The round in progress at the loss, and those whose cohorts were already invited.
+_RECOVERY_VERSION_COUNT = 3
+
+
+def parse_cohorts(text):
+    """`2x600,1x50` is [600, 600, 50]."""
+    try:
+        pairs = [tuple(map(int, item.split("x"))) for item in text.split(",")]
+        sizes = [size for count, size in pairs for _ in range(count)]
+    except ValueError:
+        sizes = []
+    if not sizes or min(sizes) < 2:
+        raise typer.BadParameter(
+            f"--cohorts is {text!r}; expected COUNTxSIZE, such as 3x2000,6x667"
+        )
+    return sizes
+
+
+async def measure_region_loss(cluster, languages, round_count, timeout_seconds):
+    region = cluster.find_leading_region([language.leader for language in languages])
+    led_count = sum(cluster.regions[language.leader] == region for language in languages)
+    earlier = [language.list_round_seconds() for language in languages]
+    abandoned_count = sum(language.abandoned_count for language in languages)
+    cluster.set_region_connected(region, False)
+    versions = [len(item.publication_times) + _RECOVERY_VERSION_COUNT for item in languages]
+    has_recovered = await wait_for_versions(languages, versions, timeout_seconds)
+    cluster.set_region_connected(region, True)
+    delays = (
+        max(language.list_round_seconds()[len(seconds) :][:_RECOVERY_VERSION_COUNT])
+        - statistics.median(seconds[-round_count:])
+        for language, seconds in zip(languages, earlier, strict=True)
+    )
+    return {
+        "lost_leader_count": led_count,
+        "region_loss_delay_seconds": round(max(delays), 1) if has_recovered else None,
+        "region_loss_abandoned_count": sum(item.abandoned_count for item in languages)
+        - abandoned_count,
+    }
+
+
+def compare_rounds(references, languages, round_count):
+    rows, ratios = {}, []
+    for reference in references:
+        size, alone_seconds = reference.config.cohort_size, reference.get_mean_seconds(round_count)
+        peers = [language for language in languages if language.config.cohort_size == size]
+        seconds = [language.get_mean_seconds(round_count) or math.inf for language in peers]
+        ratios.append(max(seconds) / alone_seconds if alone_seconds else math.inf)
+        rows[size] = {
+            "alone": alone_seconds and round(alone_seconds, 1),
+            "together": [round(value, 1) for value in sorted(seconds) if value < math.inf],
+        }
+    ratio = round(max(ratios), 2) if max(ratios) < math.inf else None
+    return {"round_seconds": rows, "round_ratio": ratio}
+
+
+async def measure_portfolio(cluster, references, languages, model, round_count, timeout_seconds):
+    meter, version = ServerMeter(cluster), WARMUP_COUNT + round_count
+    load_meters = [LoadMeter(lambda: [cluster.delay_process_id])]
+    delay_sampler = asyncio.create_task(load_meters[0].sample_utilization())
+    loss = {"region_loss_delay_seconds": None}
+    async with HttpTransport(cluster.ca_file) as transport:
+        operator = create_operator(cluster, transport)
+        for reference in references:
+            async with run_languages(operator, [reference], model) as load_meter:
+                await wait_for_versions([reference], [version], timeout_seconds)
+            load_meters.append(load_meter)
+        async with run_languages(operator, languages, model) as load_meter:
+            if await wait_for_versions(languages, [version] * len(languages), timeout_seconds):
+                loss = await measure_region_loss(cluster, languages, round_count, timeout_seconds)
+        load_meters.append(load_meter)
+        delay_sampler.cancel()
+        peak_sizes = meter.get_peak_memory_by_role()
+
+        async def verify_job(language):
+            job = await operator.get_job(language.job_id)
+            return await verify_history(operator, language.job_id, job.latest.version)
+
+        results = await asyncio.gather(*map(verify_job, references + languages))
+    return (
+        compare_rounds(references, languages, round_count)
+        | loss
+        | {"abandoned_count": sum(language.abandoned_count for language in languages)}
+        | {f"{role}_memory_bytes": size for role, size in peak_sizes.items()}
+        | max(load_meters, key=lambda item: item.peak_utilization).summarize_load()
+        | {"verified": all(results)}
+    )
+
+
+def run_benchmark(
+    cohorts: Annotated[str, typer.Option(help="COUNTxSIZE for each size.")] = "3x2000,6x667,15x200",
+    round_count: Annotated[int, typer.Option("--rounds", min=1, help="Timed, per job.")] = 4,
+    aggregator_count: Annotated[int, typer.Option(min=3, max=60)] = 12,
+    timeout_seconds: Annotated[float, typer.Option(min=1)] = 200,
+    preset: Preset = "large",
+    directory: Annotated[Path | None, typer.Option(help="Keeps the nodes' logs.")] = None,
+    job_settings: JobOption = "",
+    scenario_settings: ScenarioOption = "",
+) -> None:
+    """Time each size of job alone, all jobs together, and all jobs without a region."""
+    sizes = parse_cohorts(cohorts)
+    enter_private_namespaces()
+    threadpool_limits(1)
+
+    def create_language(job_id, cohort_size, seed):
+        scenario = parse_settings(
+            scenario_settings,
+            Scenario,
+            seed=seed,
+            deltas="synthetic",
+            available_count=_AVAILABLE_PER_INVITED * cohort_size,
+            ramp_up_seconds=_RAMP_UP_SECONDS,
+        )
+        target = Target(cluster.device_urls, job_id, cluster.device_key, cluster.ca_file)
+        simulation = Simulation(scenario, target, math.ceil(cohort_size / _INVITED_PER_PROCESS))
+        config = parse_settings(job_settings, JobConfig, cohort_size=cohort_size)
+        return Language(job_id, config, simulation)
+
+    with tempfile.TemporaryDirectory(prefix="rookfl-benchmark-") as path:
+        cluster = RegionalCluster(directory or Path(path), aggregator_count)
+        with cluster:
+            references = [create_language(f"alone-{size}", size, 0) for size in set(sizes)]
+            languages = [
+                create_language(f"language-{seed}", size, seed)
+                for seed, size in enumerate(sizes, 1)
+            ]
+            model = encode_tensors(create_model(preset, 1))
+            arguments = cluster, references, languages, model, round_count, timeout_seconds
+            summary = asyncio.run(measure_portfolio(*arguments))
+    report_summary(summary)
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)
