@@ -105,7 +105,8 @@ class RecordingTransport:
     def _write_exchange(self, request: Request, fields: dict[str, Any], is_check_in: bool) -> None:
         end = get_time()
         is_idle = is_check_in and "round_id" not in fields.get("reply", {})
-        if is_idle and self._recorder.omits_idle_check_ins:
+        # A member's held check-in can end without a reply, although its report was used.
+        if is_idle and not fields["request"].get("ready") and self._recorder.omits_idle_check_ins:
             return
         if "content_digest" in fields:
             fields["content_digest"] = fields["content_digest"].hexdigest()

@@ -13,8 +13,8 @@ from rookfl.simulator.devices.scheduler import Scheduler
 from rookfl.simulator.network.pool import Network, PoolObserver
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.worker import manage_memory
 from rookfl.system.process.file_limit import raise_file_limit
-from rookfl.system.process.memory import collect_garbage
 from tests.robustness.recording import Recorder, RecordingTransport
 
 logger = logging.getLogger(__name__)
@@ -38,7 +38,7 @@ async def run_simulated_phones(
         Population(scenario), target, open_recorded_pool, slot_indices, raise_file_limit() // 3
     )
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(scheduler.run()), group.create_task(collect_garbage())]
+        tasks = [group.create_task(scheduler.run()), group.create_task(manage_memory())]
         while not scheduler.is_stopping:
             await asyncio.sleep(_LOG_INTERVAL_SECONDS)
             counters = msgspec.json.encode(scheduler.counters).decode()

@@ -32,6 +32,8 @@ _REPORT_INTERVAL_SECONDS = 0.5
 _STOP_GRACE_SECONDS = 2.0
 # The event loop waits this long for the training thread after each of its system calls.
 _THREAD_SWITCH_SECONDS = 0.0005
+# A phone leaves cycles only after an error, and a collection scans every waiting phone.
+_COLLECTION_INTERVAL_SECONDS = 60.0
 
 
 @dataclass(frozen=True)
@@ -50,10 +52,17 @@ def run_worker(
 ) -> None:
     """Run until the job finishes, a signal arrives, or `parent` sends a message or closes."""
     sys.setswitchinterval(_THREAD_SWITCH_SECONDS)
-    retain_freed_memory()
     population = Population(scenario, corpus)
     gc.freeze()
     uvloop.run(_run_slots(population, target, slot_indices, parent))
+
+
+async def manage_memory() -> None:
+    """Run this task in each process of simulated phones."""
+    retain_freed_memory()
+    # The loop would keep a weak reference to each of a request's generators, only for its shutdown.
+    sys.set_asyncgen_hooks(firstiter=None)
+    await collect_garbage(_COLLECTION_INTERVAL_SECONDS)
 
 
 def _choose_pool_factory(scenario: Scenario, target: Target) -> PoolFactory:
@@ -94,7 +103,7 @@ async def _run_slots(
     try:
         async with asyncio.TaskGroup() as tasks:
             scheduler_task = tasks.create_task(scheduler.run())
-            collector_task = tasks.create_task(collect_garbage())
+            collector_task = tasks.create_task(manage_memory())
             while not scheduler.is_stopping:
                 send_report(Report(scheduler.counters))
                 await asyncio.sleep(_REPORT_INTERVAL_SECONDS)

@@ -79,9 +79,9 @@ async def release_idle_memory(is_idle: Callable[[], bool]) -> None:
             await asyncio.to_thread(ctypes.CDLL(None).malloc_trim, 0)
 
 
-async def collect_garbage() -> None:
+async def collect_garbage(interval_seconds: float | None = None) -> None:
     """Collect by time instead of by allocations, which scans each open request several times."""
     gc.set_threshold(_COLLECTION_THRESHOLD)
     for generation in itertools.cycle(_COLLECTED_GENERATIONS):
-        await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
+        await asyncio.sleep(interval_seconds or _COLLECTION_INTERVAL_SECONDS)
         gc.collect(generation)
