@@ -33,6 +33,17 @@ MODEL = {
 MODEL["tied_weight"] = MODEL["weight"]
 # The largest rounding error of a delta whose magnitude is at most 1.
 TOLERANCES = {"float32": 0, "float16": 2**-11, "int8": 1 / 127, "int4": 1 / 7, "int2": 1}
+# A program that prefetches asks the CDN for a range, and then for the rest.
+CDN_SCENARIO_FAULTS = {
+    "cdn": [],
+    "cdn_ignored_range": [("cdn", ""), ("cdn", "ignore_range")],
+    "cdn_retry_after": [("cdn", "long_retry_after")],
+    "cdn_unauthenticated": [("cdn", "unauthenticated")],
+    "cdn_redirect": [("cdn", "http_redirect")],
+    "cdn_stall": [("cdn", "stall")],
+    "cdn_cut": [("cdn", "cut_body")],
+    "cdn_wrong_bytes": [("cdn", "corrupt_body")],
+}
 # A scenario that is named after an encoding uses it in both directions.
 SCENARIO_FAULTS = {
     "stalled_download": [("download", "stall_body")],
@@ -50,6 +61,7 @@ SCENARIO_FAULTS = {
     "corrupt_download": [("download", "corrupt_body")],
     "lost_replies": [("check_in", "drop_reply"), ("upload", "drop_reply")],
     "failed_speed_test": [("speed_test", "bad_gateway")],
+    **CDN_SCENARIO_FAULTS,
     "several_jobs": [],
     "stale_prefetch": [],
     "difference": [],
@@ -102,6 +114,20 @@ def check_sample(values, body):
     assert np.abs(errors).max() < 0.25, "a kept row is not the delta over its probability"
     ratio = np.sum(values["weight"] - weight) / np.sum((1 - weight) / 2)
     assert abs(ratio - 1) < 0.05, f"the sample adds {ratio:.0%} of the delta; expected about 100%"
+
+
+def check_cdn_requests(proxy, name):
+    if not (requests := proxy.list_exchanges("cdn")):
+        return "passed without a CDN"
+    assert not any(proxy.list_header_values("cdn", "Authorization")), "the CDN got the token"
+    fallbacks = proxy.list_exchanges("download")
+    if name in ("cdn", "cdn_ignored_range"):
+        assert not fallbacks, "an aggregator served a download although the CDN works"
+        return "passed"
+    assert requests[-1].start_time < fallbacks[0].start_time, "the failed CDN was asked again"
+    delay = fallbacks[0].start_time - requests[-1].start_time
+    assert delay < 10, f"the aggregator was asked {delay:.0f} s after the CDN; expected at most 3"
+    return "passed"
 
 
 def list_check_ins(proxy):
@@ -204,9 +230,10 @@ async def run_scenario(job, command, name):
     if name in SECURE_SCENARIO_FAULTS:
         return await run_secure_scenario(job, command, name)
     fields = SAMPLING_FIELDS if name == "sampled_rows" else {}
-    async with FaultProxy(job.cluster, SCENARIO_FAULTS[name], lambda _: fields) as proxy:
+    has_cdn = name in CDN_SCENARIO_FAULTS
+    async with FaultProxy(job.cluster, SCENARIO_FAULTS[name], lambda _: fields, has_cdn) as proxy:
         version = await run_program(job, command, name, proxy)
-    faults = [fault for fault in proxy.faults if fault[0] != "speed_test"]
+    faults = [fault for fault in proxy.faults if fault[0] not in ("speed_test", "cdn")]
     assert not faults, f"no request reached the faults {faults}"
     update_ids = sorted(set(proxy.list_header_values("upload", "Rookfl-Update-Id")))
     assert len(update_ids) == 1, f"the uploads have the update IDs {update_ids}; expected one"
@@ -233,6 +260,8 @@ async def run_scenario(job, command, name):
         size = sum(item.reply_size for item in downloads if item.start_time < upload_time)
         file_size = len(encode_quantized(MODEL, encoding))
         assert size < 1.5 * file_size, "the prefetched file was not used"
+    if has_cdn:
+        return check_cdn_requests(proxy, name)
     if name in DIFFERENCE_SCENARIOS and not is_declared:
         return "passed without differences"
     if name in INVITATION_SCENARIOS and not declaration.get("can_prefetch"):

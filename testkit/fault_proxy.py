@@ -11,12 +11,14 @@ from dataclasses import dataclass, field
 import aiohttp
 from aiohttp import web
 
-from rookfl.protocol.device import SPEED_TEST_PATH
+from rookfl.protocol.cdn import create_file_cipher
+from rookfl.protocol.device import CDN_FILE_PATH, SPEED_TEST_PATH
 from testkit.waiting import wait_until
 
 REQUEST_KINDS = {"POST": "check_in", "PUT": "upload", "DELETE": "abort"}
 SLOW_REQUEST_SECONDS = 15
 HOP_HEADERS = {"host", "connection", "content-length", "transfer-encoding", "expect"}
+_CDN_PREFIX = CDN_FILE_PATH.format(name="")
 
 
 def select_headers(headers):
@@ -45,6 +47,8 @@ class Exchange:
 def classify_request(request):
     if request.path == SPEED_TEST_PATH:
         return "speed_test"
+    if request.path.startswith(_CDN_PREFIX):
+        return "cdn"
     return "download" if "/models/" in request.path else REQUEST_KINDS.get(request.method)
 
 
@@ -53,9 +57,13 @@ class FaultProxy:
 
     A fault that starts with `stall` keeps the connection open until the client closes it.
     `edit_assignment` returns the fields to replace in the assignment that it gets.
+    With `has_cdn`, the proxy is also the CDN of each file, and those requests have the kind `cdn`.
     """
 
-    def __init__(self, cluster, faults=(), edit_assignment=None):
+    def __init__(self, cluster, faults=(), edit_assignment=None, has_cdn=False):
+        self._has_cdn = has_cdn
+        # By path: a file's URL on its aggregator, its key, and the header that authorizes it.
+        self._cdn_files = {}
         self._edit_assignment = edit_assignment
         self.faults = list(faults)
         self.urls = []
@@ -113,7 +121,15 @@ class FaultProxy:
         index = self.urls.index(f"http://{request.host}")
         url = self._upstream_urls[index] + request.path_qs
         headers = request.headers.copy()
+        key = None
+        if exchange.kind == "cdn":
+            url, key, headers["Authorization"] = self._cdn_files[request.path]
         match fault:
+            case "unauthenticated":
+                reply = {"code": "unauthenticated", "message": "no token", "retryable": False}
+                return web.json_response(reply, status=401)
+            case "http_redirect":
+                return web.Response(status=302, headers={"Location": request.path_qs})
             case "drop" | "stall":
                 return None
             case "bad_gateway":
@@ -161,7 +177,10 @@ class FaultProxy:
         exchange.reply_size = len(content)
         if reply.content_type == "application/json":
             exchange.reply = json.loads(content)
-            content = self._rewrite_message(content)
+            content = self._rewrite_message(content, request)
+        elif key:
+            first_offset = reply.headers.get("Content-Range", "bytes 0-")[6:].partition("-")[0]
+            content = create_file_cipher(key, int(first_offset)).update(content)
         head = {"status": reply.status, "headers": select_headers(reply.headers)}
         match fault:
             case "drop_reply" | "stall_reply":
@@ -175,8 +194,15 @@ class FaultProxy:
                 return await response.write(content[: len(content) // 2])
         return web.Response(body=content, **head)
 
-    def _rewrite_message(self, content):
-        message = json.loads(content)
+    def _rewrite_message(self, content, request):
+        def add_cdn(item):
+            if self._has_cdn and {"url", "digest", "size"} <= item.keys():
+                path, key = _CDN_PREFIX + item["digest"], bytes.fromhex(item["digest"])[:16]
+                self._cdn_files[path] = item["url"], key, request.headers["Authorization"]
+                item["cdn"] = {"url": f"http://{request.host}{path}", "key": key.hex()}
+            return item
+
+        message = json.loads(content, object_hook=add_cdn)
         if message.get("status") == "assigned" and self._edit_assignment:
             message |= self._edit_assignment(message)
         text = json.dumps(message | {"future_field": [{"unknown": None}]})

@@ -1,5 +1,6 @@
 // The resumable download of one model file or of its difference, which also measures the link.
 
+import { decryptBytes } from "./cdn.mjs";
 import { applyDifference } from "./differences.mjs";
 import { RequestError, getMonotonicSeconds } from "./transport.mjs";
 
@@ -80,8 +81,7 @@ export class Download {
       if (this.#bytes === this.#fileBytes) this.#bytes = this.#bytes.slice();
       this.#offset = Math.max(0, Math.min(this.#offset, this.#source.size - size));
       const endOffset = Math.min(this.#offset + size, this.#source.size);
-      const attempt = (url) => this.#appendBytes(url, endOffset);
-      return this.#transport.retryRequest(this.#source.url, deadline, attempt);
+      return this.#fetchBytes(endOffset, deadline, () => {});
     });
   }
 
@@ -101,9 +101,8 @@ export class Download {
   }
 
   #fetchSource(deadline) {
-    const { url: firstUrl, size, digest } = this.#source;
-    return this.#transport.retryRequest(firstUrl, deadline, async (url) => {
-      await this.#appendBytes(url, size);
+    const { size, digest } = this.#source;
+    return this.#fetchBytes(size, deadline, async () => {
       const actualDigest = await computeDigest(this.#bytes);
       if (actualDigest === digest) return;
       this.#offset = 0;
@@ -112,28 +111,46 @@ export class Download {
     });
   }
 
-  async #appendBytes(url, endOffset) {
-    if (this.#offset >= endOffset) return;
-    const range = `bytes=${this.#offset}-${endOffset < this.#source.size ? endOffset - 1 : ""}`;
-    const headers = range === "bytes=0-" ? {} : { Range: range };
-    const startTime = getMonotonicSeconds();
-    const readBody = async (response, resetTimeout) => {
-      const latencySeconds = getMonotonicSeconds() - startTime;
-      this.latencySeconds = Math.min(this.latencySeconds, latencySeconds);
-      // A proxy may ignore Range and send the whole file.
-      if (response.status !== 206) this.#offset = 0;
-      const reader = response.body.getReader();
-      try {
-        for (let chunk; !(chunk = await reader.read()).done; resetTimeout()) {
-          this.#bytes.set(chunk.value, this.#offset);
-          this.#offset += chunk.value.length;
-          this.#measuredSize += chunk.value.length;
-        }
-      } finally {
-        const elapsedSeconds = getMonotonicSeconds() - startTime;
-        this.#measuredSeconds += estimateTransferSeconds(elapsedSeconds, latencySeconds);
-      }
+  /** Tries the CDN, and then the aggregators. `checkBytes` throws if the bytes are wrong. */
+  async #fetchBytes(endOffset, deadline, checkBytes) {
+    const sendRequest = (sender, url, key) => {
+      const range = `bytes=${this.#offset}-${endOffset < this.#source.size ? endOffset - 1 : ""}`;
+      const startTime = getMonotonicSeconds();
+      return sender.sendRequest(url, {
+        headers: range === "bytes=0-" ? {} : { Range: range },
+        readBody: async (response, resetTimeout) => {
+          await this.#appendBytes(response, resetTimeout, startTime, key);
+          await checkBytes();
+          return true;
+        },
+      });
     };
-    await this.#transport.sendRequest(url, { headers, readBody });
+    const { cdn, url: firstUrl } = this.#source;
+    const isMissing = () => this.#offset < endOffset;
+    if (cdn && isMissing() && (await sendRequest(this.#transport.cdn, cdn.url, cdn.key))) return;
+    await this.#transport.retryRequest(firstUrl, deadline, (url) =>
+      isMissing() ? sendRequest(this.#transport, url) : checkBytes(),
+    );
+  }
+
+  /** The bytes are decrypted with `key`, so an aggregator can continue a CDN's download. */
+  async #appendBytes(response, resetTimeout, startTime, key) {
+    const latencySeconds = getMonotonicSeconds() - startTime;
+    this.latencySeconds = Math.min(this.latencySeconds, latencySeconds);
+    // A proxy may ignore Range and send the whole file.
+    if (response.status !== 206) this.#offset = 0;
+    const [reader, firstOffset] = [response.body.getReader(), this.#offset];
+    try {
+      for (let chunk; !(chunk = await reader.read()).done; resetTimeout()) {
+        this.#bytes.set(chunk.value, this.#offset);
+        this.#offset += chunk.value.length;
+        this.#measuredSize += chunk.value.length;
+      }
+    } finally {
+      const elapsedSeconds = getMonotonicSeconds() - startTime;
+      this.#measuredSeconds += estimateTransferSeconds(elapsedSeconds, latencySeconds);
+      const received = this.#bytes.subarray(firstOffset, this.#offset);
+      if (key) await decryptBytes(key, firstOffset, received);
+    }
   }
 }

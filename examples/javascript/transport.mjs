@@ -1,5 +1,7 @@
 // HTTP for a device: authentication, timeouts, error replies, backoff and entry URL failover.
 
+import { Cdn } from "./cdn.mjs";
+
 const IDLE_TIMEOUT_SECONDS = 12;
 const MIN_TIMEOUT_SECONDS = 2;
 const MAX_BACKOFF_SECONDS = 5;
@@ -59,6 +61,7 @@ export class Transport {
   preferredOrigin = null;
   /** Until then a round may wait for this device, which is a candidate or invited. */
   awaitedEndTime = -Infinity;
+  cdn = new Cdn();
 
   constructor(entryUrls, token) {
     this.#entryUrls = entryUrls;

@@ -3,27 +3,16 @@
 import contextlib
 import socket
 import subprocess
-from pathlib import Path
 from urllib.parse import urlsplit
 
+from testkit.cdn import copy_shipped_file, write_nginx_config
 from testkit.waiting import wait_until
 from tests.programs import require_program
-
-DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 
 
 def find_free_port(host):
     with socket.create_server((host, 0)) as probe:
         return probe.getsockname()[1]
-
-
-def copy_shipped_file(name, output_directory, replacements):
-    text = (DEPLOY_DIRECTORY / name).read_text()
-    for shipped, local in replacements.items():
-        assert shipped in text
-        text = text.replace(shipped, str(local))
-    output_directory.mkdir(exist_ok=True)
-    (output_directory / Path(name).name).write_text(text)
 
 
 @contextlib.asynccontextmanager
@@ -50,14 +39,7 @@ def run_nginx(directory, proxy_url, aggregator_address, certificate_file):
         "/etc/rookfl/public.key": certificate_file,
     }
     copy_shipped_file("nginx/rookfl.conf", directory, replacements)
-    modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
-    replacements = {
-        "user www-data;": "user root; daemon off; master_process off;",
-        "/run/nginx.pid": "nginx.pid",
-        "http {": "http {" + "".join(f"{name}_temp_path {name};" for name in modules),
-    }
-    copy_shipped_file("nginx/nginx.conf", directory, replacements)
-    command = ["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]
+    command = write_nginx_config(directory, {"daemon off;": "daemon off; master_process off;"})
     return run_server(command, directory, proxy_url)
 
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from rookfl.aggregator.downloads.cdn import FileId
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
@@ -14,7 +15,7 @@ from tests.state_machine.scenarios import run_scenario
     "send_request",
     [
         lambda service: service.updates.verify_device_ticket(JOB_ID, "1", "another.job.ticket"),
-        lambda service: service.models.differences.load_file(JOB_ID, "copy-tag", "0" * 64),
+        lambda service: service.models.differences.load_file(FileId(JOB_ID, "0" * 64, "copy-tag")),
     ],
     ids=["ticket", "download"],
 )

@@ -115,7 +115,7 @@ def test_round_loads_after_a_prefetch_that_preceded_its_opening(monkeypatch):
         for task in tasks:
             task.cancel()
         await asyncio.sleep(1)
-        artifacts = ArtifactStore(host.view, Connection(environment, host.name), "")
+        artifacts = ArtifactStore(host.view, Connection(environment, host.name), b"")
         cache = JobCaches(host.view, artifacts, b"", None).rounds
 
         async def read_absent_plan(store, job_id, round_id):

@@ -1,34 +1,56 @@
 """Where an aggregator gets immutable files, and where devices get them (journal/interfaces.md)."""
 
-from functools import partial
+from functools import lru_cache, partial
 
+from rookfl.aggregator.downloads.cdn import CdnOrigin, FileId
 from rookfl.aggregator.model_parts import ModelParts
 from rookfl.core.records.identifiers import BlobId
 from rookfl.node.peers.downloads import GetBlob
 from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
 from rookfl.node.peers.transport import PeerTransport
-from rookfl.protocol.device import DERIVED_FILE_PATH, MODEL_PATH
+from rookfl.protocol.device import DERIVED_FILE_PATH, MODEL_PATH, CdnFile, ModelVersion
 from rookfl.storage.hedging import call_hedged
 from rookfl.storage.state.view import ClusterView
+
+_LOCATION_CACHE_SIZE = 1024
 
 
 class ArtifactStore:
     """Files by digest. Each `fetch_` method checks it, and leaves caching to its caller.
 
-    The coordinators store the files. Copies and differences have only URLs, because every
-    aggregator derives them.
+    The coordinators store the models. Copies and differences have only URLs, because the
+    aggregators derive them. `download_url` is None without a CDN.
     """
 
-    def __init__(self, view: ClusterView, transport: PeerTransport, download_url: str) -> None:
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: PeerTransport,
+        cluster_key: bytes,
+        download_url: str | None = None,
+    ) -> None:
         self._view = view
         self._transport = transport
-        self._download_url = download_url
+        self.download_url = download_url
+        self.cdn = CdnOrigin(cluster_key)
         self.model_parts = ModelParts(view, transport)
+        self.locate_file = lru_cache(_LOCATION_CACHE_SIZE)(self._locate_file)
 
-    def format_url(self, job_id: str, digest: str, source: str | None = None) -> str:
-        """Return the URL for the devices of `job_id`. `source` names the file's derivation."""
-        path = MODEL_PATH if source is None else DERIVED_FILE_PATH
-        return self._download_url + path.format(job_id=job_id, source=source, digest=digest)
+    def describe_file(self, job_id: str, version: int, digest: str, size: int) -> ModelVersion:
+        """Only a published version may be described to a device, because this reveals its key."""
+        url, cdn = self.locate_file(FileId(job_id, digest))
+        return ModelVersion(version, digest, size, url, cdn=cdn)
+
+    def distribute_file(self, file_id: FileId) -> None:
+        """Start to copy a file to the CDN, if there is one. Its version may be unpublished."""
+        if cdn := self.locate_file(file_id)[1]:
+            self.cdn.request_fill(cdn)
+
+    def _locate_file(self, file_id: FileId) -> tuple[str, CdnFile | None]:
+        """Return the file's URL on this aggregator, which needs a token, and on the CDN."""
+        path = (DERIVED_FILE_PATH if file_id.source else MODEL_PATH).format(**file_id._asdict())
+        cdn = self.cdn.describe_file(self.download_url, file_id) if self.download_url else None
+        return self._view.node.url + path, cdn
 
     async def fetch_file(self, blob_id: BlobId, size: int = 0) -> bytes:
         sources = self._view.snapshot.get_coordinators()

@@ -81,6 +81,8 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             redirector = aggregator.check_ins.redirector
             task_group.create_task(redirector.evict_devices(table.reset_connections))
             task_group.create_task(key_guard.run())
+            ca_file = config.peer_tls.ca_file if config.peer_tls else None
+            task_group.create_task(aggregator.artifacts.cdn.fill_cache(ca_file))
             task_group.create_task(runtime.view.run())
             task_group.create_task(buffers.spill_stalled_bodies())
             task_group.create_task(buffers.arrays.release_memory())

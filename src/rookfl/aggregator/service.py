@@ -8,6 +8,7 @@ from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.handler import CheckInService
 from rookfl.aggregator.checkin.multi_job import MultiJobService
+from rookfl.aggregator.downloads.derivation import FileDeriver
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.downloads.prefetch import ModelPrefetcher
 from rookfl.aggregator.request_counters import RequestCounters
@@ -23,7 +24,7 @@ from rookfl.auth.key_rings import KeyRing
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.control import GetActivity, ReadState
-from rookfl.node.peers.downloads import GetBlob, GetModelPart, StageVersion
+from rookfl.node.peers.downloads import GetBlob, GetDerivedFile, GetModelPart, StageVersion
 from rookfl.node.peers.learning import GetArrivals
 from rookfl.node.peers.lifecycle import GetScores
 from rookfl.node.peers.selection import (
@@ -64,14 +65,15 @@ class Aggregator:
         task_group: asyncio.TaskGroup,
         download_url: str | None = None,
     ) -> None:
-        artifacts = ArtifactStore(view, transport, download_url or view.node.url)
+        self.artifacts = artifacts = ArtifactStore(view, transport, cluster_key, download_url)
         caches = JobCaches(view, artifacts, cluster_key, ticket_keys)
         self.view = view
         self._model_parts = artifacts.model_parts
         self._relay = CheckpointRelay(view, transport, cluster_key)
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays, self._relay)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
-        self.models = ModelService(view, caches, artifacts)
+        self._deriver = FileDeriver(view, transport, caches)
+        self.models = ModelService(view, caches, artifacts, self._deriver)
         self._prefetcher = ModelPrefetcher(view, caches, self.models.differences, task_group)
         self.shards = ShardManager(view, transport, caches, self._checkpoints, task_group)
         replicator = SealedCheckpointReplicator(view, self._checkpoints, task_group)
@@ -110,6 +112,8 @@ class Aggregator:
                 return await self._reducer.sum_slices(request)
             case GetModelPart():
                 return await self._model_parts.load_part(request)
+            case GetDerivedFile():
+                return await self._deriver.serve_peer(request)
             case GetBlob():
                 return await self.models.relay_model(request.blob_id)
             case GetCandidates():

@@ -13,7 +13,7 @@ class FileStore:
 
     def create_download(self, file: ModelVersion | Difference) -> Download:
         """The download may start from stored bytes."""
-        return Download(file.url, file.digest, file.size)
+        return Download(file.url, file.digest, file.size, cdn=file.cdn)
 
     def load_file(self, digest: str) -> Download | None:
         """Return the complete file that an earlier client has stored."""

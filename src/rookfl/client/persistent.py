@@ -115,6 +115,9 @@ class _Session(AsyncDeviceClient):
         self.check_in_sender.backoff_seconds = state.overload_backoff_seconds
         awaited_seconds = state.awaited_end_time - state.read_time()
         self.check_in_sender.awaited_until = time.monotonic() + awaited_seconds
+        # This session's own `send_request` would add the token.
+        self.cdn.transport = device.transport
+        self.cdn.retry_time = state.cdn_retry_time - state.read_time() + time.monotonic()
         self._device, self._directory, self._state = device, directory, state
         self._update_file = directory / "update.body"
         self.files = StoredFiles(directory, state, self._check_byte_limit)
@@ -298,6 +301,7 @@ class _Session(AsyncDeviceClient):
         state.prefetch_state, state.example_count = self.prefetch_state, self.profile.example_count
         state.examples_per_second = self.profile.examples_per_second
         state.has_read_plan = self.profile.has_read_plan
+        state.cdn_retry_time = self.cdn.retry_time - time.monotonic() + state.read_time()
         save_state(self._directory, state)
 
     def _delete_unused_update(self) -> None:

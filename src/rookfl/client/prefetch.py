@@ -9,6 +9,7 @@ from dataclasses import replace
 import msgspec
 
 from rookfl.client.file_store import FileStore
+from rookfl.client.http.cdn import CdnClient
 from rookfl.client.http.downloads import Download, estimate_transfer_seconds
 from rookfl.client.http.failover import FailoverClient
 from rookfl.client.training_profile import TrainingProfile
@@ -71,10 +72,19 @@ class PrefetchState(msgspec.Struct):
 class Prefetcher:
     """Holds the last complete file and the last download, for a later assignment."""
 
-    __slots__ = ("_client", "_download", "_download_speed", "_file", "_lock", "_upload_speed")
+    __slots__ = (
+        "_cdn",
+        "_client",
+        "_download",
+        "_download_speed",
+        "_file",
+        "_lock",
+        "_upload_speed",
+    )
 
-    def __init__(self, client: FailoverClient) -> None:
+    def __init__(self, client: FailoverClient, cdn: CdnClient) -> None:
         self._client = client
+        self._cdn = cdn
         # Of a file or of a difference, whole or in part.
         self._download: Download | None = None
         # Always complete and verified, so never the same object as `_download`.
@@ -119,7 +129,7 @@ class Prefetcher:
         if model.difference is None and model.digest not in digests:
             # The app may fetch another model, such as a release, while it is invited.
             file = files.create_download(model)
-            await self._client.continue_download(file, timeout_seconds)
+            await self._continue_download(file, timeout_seconds)
             self._download_speed = file.bytes_per_second or self._download_speed
             return file
         async with self._lock:
@@ -170,13 +180,13 @@ class Prefetcher:
             if self._download is None or self._download.digest != source.digest:
                 self._download = files.create_download(source)
             download = self._download
-            download.target = source.url
+            download.target, download.cdn = source.url, source.cdn
             if state and state.download_bytes_per_second is None:
                 await self._measure_link(state, download, source.size, model.size)
                 remaining_size = source.size - download.received_size
                 if remaining_size > _MIN_EARLY_REPORT_SECONDS * (download.bytes_per_second or 0):
                     return None
-            await self._client.continue_download(download, timeout_seconds)
+            await self._continue_download(download, timeout_seconds)
             return download
 
         # The whole file is in progress only if its difference has failed.
@@ -192,6 +202,12 @@ class Prefetcher:
                     _logger.info("the difference to version %d failed: %s", model.version, error)
         return await download_source(model)
 
+    async def _continue_download(
+        self, download: Download, timeout_seconds: float, end_offset: int | None = None
+    ) -> None:
+        await self._cdn.continue_download(download, end_offset, self._client.clock)
+        await self._client.continue_download(download, timeout_seconds, end_offset)
+
     def _find_file(self, digest: str, files: FileStore) -> Download | None:
         return self._file if self._file and self._file.digest == digest else files.load_file(digest)
 
@@ -205,7 +221,7 @@ class Prefetcher:
         # A device that already holds the download measures its link on the last bytes.
         download.truncate(max(0, download_size - range_size))
         end_offset = download.received_size + range_size
-        await self._client.continue_download(download, _RETRY_TIMEOUT_SECONDS, end_offset)
+        await self._continue_download(download, _RETRY_TIMEOUT_SECONDS, end_offset)
         state.speed_test_size = math.ceil(range_size / 2)
         state.latency_seconds = download.latency_seconds
         await self._run_speed_test(state)

@@ -40,7 +40,9 @@ class StoredFiles(FileStore):
                 stream.truncate(offset)
                 stream.write(chunk)
 
-        return Download(file.url, file.digest, file.size, store_chunk, [prefix], is_complete)
+        return Download(
+            file.url, file.digest, file.size, store_chunk, [prefix], is_complete, cdn=file.cdn
+        )
 
     def load_file(self, digest: str) -> Download | None:
         path = self._format_path("model-0", digest)

@@ -45,6 +45,7 @@ class StoredState(msgspec.Struct):
     entry_job_ids: dict[str, str] = {}
     overload_backoff_seconds: float = 0.0
     awaited_end_time: float = 0.0
+    cdn_retry_time: float = 0.0
     # The last result of `read_time`, and the sum of the wall clock's backward steps.
     save_time: float = 0.0
     clock_offset: float = 0.0

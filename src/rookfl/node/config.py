@@ -128,9 +128,8 @@ class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
     # devices must reach a second public address or port. Set it if the fleet can exceed the
     # aggregators' handshake rate, as after an outage (journal/admission.md).
     upload_listener: ListenerConfig | None = None
-    # The origin in the URLs of models and differences, in place of `listener.url`. A CDN there
-    # takes most of the aggregators' traffic. It is off because it needs one. Set it once downloads
-    # fill the aggregators' network (journal/difference-downloads.md).
+    # A CDN whose origin is any aggregator. It serves encrypted files, and gets no token. It takes
+    # most of the aggregators' traffic, and is off because it needs one (journal/cdn.md).
     download_url: Url | None = None
     # They verify EdDSA device tokens. `reload_addresses` changes them in place.
     enrollment_keys: list[PublicKeyText] = []  # noqa: RUF012

@@ -113,6 +113,7 @@ _DEVICE_OPERATIONS = [
     _Operation("getReleased", "get", device.RELEASED_PATH, device.ServedRelease, None, _RELEASE),
     _Operation("downloadModel", "get", device.MODEL_PATH, bytes, None, _RANGE),
     _Operation("downloadDerivedFile", "get", device.DERIVED_FILE_PATH, bytes, None, _RANGE),
+    _Operation("downloadEncryptedFile", "get", device.CDN_FILE_PATH, bytes, None, _RANGE),
     _Operation("uploadUpdate", "put", device.UPDATE_PATH, device.Receipt, bytes, _UPLOAD),
     _Operation("getUpdateStatus", "get", device.UPDATE_PATH, device.UpdateStatus, None, _TICKET),
     _Operation(
@@ -265,7 +266,7 @@ def _describe_operation(operation: _Operation, tag: str, schemas: Mapping[Any, J
     described = {
         "operationId": operation.name,
         "tags": [tag],
-        "security": [{tag: []}],
+        "security": [] if operation.path.startswith("/v1/cdn/") else [{tag: []}],
         "parameters": [*path_parameters, *operation.parameters],
         "responses": responses,
     }

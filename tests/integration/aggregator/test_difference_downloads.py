@@ -12,6 +12,7 @@ from rookfl.core.settings.optimizer import AdaptiveConfig
 from rookfl.protocol.device import Assignment, Invitation
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.tensors import compute_digest
+from testkit.cdn import set_download_url
 from testkit.jobs import Device, Job, create_config, send_request
 from tests.integration.aggregator.invitations import (
     REPORTED_SPEED,
@@ -21,7 +22,6 @@ from tests.integration.aggregator.invitations import (
     prefetch_model,
     wait_for_reply,
 )
-from tests.unit.cluster.generated_files import edit_node_file
 
 STEP = 0.1
 ENCODINGS = ["int8", "difference"]
@@ -129,15 +129,14 @@ async def test_urls_name_the_cdn_and_a_device_falls_back_to_its_entry_urls(tmp_p
         cdn_socket.bind(("127.0.0.1", 0))
         cdn_url = f"http://127.0.0.1:{cdn_socket.getsockname()[1]}"
         cluster = LocalCluster.create(tmp_path / "cluster")
-        for name in cluster.aggregator_names:
-            edit_node_file(cluster, name, "download_url", cdn_url)
+        set_download_url(cluster, cdn_url)
         with cluster:
             job = Job(cluster, transport)
             await job.create(create_config(4, 4, download_encoding="int8"), draw_values(0, 1))
             await open_round(job, await invite_cohort(job, "first"))
             phone = job.devices[0]
             for file in (phone.prefetch, phone.prefetch.difference, phone.assignment.model):
-                assert file.url.startswith(f"{cdn_url}/v1/jobs/{job.job_id}/models/")
+                assert file.cdn.url.startswith(f"{cdn_url}/v1/cdn/files/")
             content = await phone.client.download_model(phone.assignment.model)
             assert compute_digest(content) == phone.assignment.model.digest
 

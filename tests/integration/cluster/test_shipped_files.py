@@ -13,6 +13,7 @@ from rookfl.auth.certificates import CertificateAuthority
 from rookfl.client import HttpTransport
 from rookfl.cluster.local import choose_loopback_address
 from rookfl.node.sessions import create_session
+from testkit.cdn import DEPLOY_DIRECTORY, copy_shipped_file
 from testkit.deployment import DELTA, Deployment
 from testkit.jobs import (
     WAIT_TIMEOUT_SECONDS,
@@ -23,8 +24,6 @@ from testkit.jobs import (
 )
 from testkit.key_holders import HolderCluster
 from tests.integration.proxies import (
-    DEPLOY_DIRECTORY,
-    copy_shipped_file,
     find_free_port,
     run_haproxy,
     run_nginx,

@@ -1,45 +1,52 @@
-"""Which derived files an aggregator keeps and serves."""
+"""Which aggregator derives a file, and which files it keeps and serves."""
 
+import asyncio
 import gc
+from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec import structs
 
 from rookfl.aggregator.artifacts import ArtifactStore
-from rookfl.aggregator.caches import DerivedFile
-from rookfl.aggregator.downloads.differences import FAR, NEAR, VARIANTS, DifferenceService
+from rookfl.aggregator.downloads import derivation
+from rookfl.aggregator.downloads.cdn import FileId
+from rookfl.aggregator.downloads.derivation import FAR, NEAR, VARIANTS, DerivedBytes, FileDeriver
+from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds import transitions
-from rookfl.protocol.errors import RefusalError
-from rookfl.tensors import encode_tensors
+from rookfl.node.peers.decoding import decode_request
+from rookfl.protocol.errors import RefusalError, UnavailableError
+from rookfl.tensors import compute_digest, encode_tensors
 
 VALUE_COUNT = 4096
 
 
-class FakeAggregator:
-    """The view and the caches of one job, whose versions differ by steps of `step_deviation`."""
+class FakeCluster:
+    """The state and the network of one job, whose versions differ by steps of `step_deviation`."""
 
-    def __init__(self, step_deviation):
+    def __init__(self, step_deviation=0.1, aggregator_count=1):
         self.events = SimpleNamespace(job_listeners=[])
         self.job = transitions.create_job("job", "salt", JobConfig(), create_record(0), 0)
-        self.service = DifferenceService(self, self, ArtifactStore(self, None, ""))
-        self._step_deviation = step_deviation
+        self.step_deviation = step_deviation
+        self.aggregators = [FakeAggregator(self, str(index)) for index in range(aggregator_count)]
+        self.service = self.aggregators[0].service
 
-    async def get_job(self, job_id):
+    def get_active_aggregators(self, job_id):
+        return {item.node.name: item.node for item in self.aggregators}
+
+    def is_assigned(self, job_id, node):
+        return True
+
+    def get_job(self, job_id):
         return self.job
 
-    read_job = get_job
-
-    def get_job_key(self, job):
-        return bytes(32)
-
-    async def load_model(self, job_id, record):
-        steps = np.random.default_rng(0).normal(size=(record.version + 1, VALUE_COUNT))
-        values = steps[0] + self._step_deviation * steps[1:].sum(axis=0)
-        return encode_tensors({"w": values.astype(np.float32)})
+    async def call(self, peer_url, request):
+        request = decode_request(msgspec.msgpack.encode(request))
+        return await self.aggregators[int(peer_url)].deriver.serve_peer(request)
 
     def stage_version(self):
         record = structs.replace(create_record(self.job.latest.version + 1), copy_spacing=2.0)
@@ -51,54 +58,172 @@ class FakeAggregator:
             listener("job", before, self.job)
 
 
+class FakeAggregator:
+    """Its own view and caches."""
+
+    def __init__(self, cluster, name):
+        self.snapshot, self.events = cluster, cluster.events
+        self.node = SimpleNamespace(name=name, url="", peer_url=name)
+        self.deriver = FileDeriver(self, cluster, self)
+        self.artifacts = ArtifactStore(self, None, bytes(32), "https://cdn")
+        self.service = DifferenceService(self, self, self.artifacts, self.deriver)
+
+    async def get_job(self, job_id):
+        return self.snapshot.job
+
+    read_job = get_job
+
+    def get_job_key(self, job):
+        return bytes(32)
+
+    async def load_model(self, job_id, record):
+        steps = np.random.default_rng(0).normal(size=(record.version + 1, VALUE_COUNT))
+        values = steps[0] + self.snapshot.step_deviation * steps[1:].sum(axis=0)
+        return encode_tensors({"w": values.astype(np.float32)})
+
+    async def load_plain_copy(self, job_id, record, settings):
+        return None
+
+
 def create_record(version):
     return VersionRecord(version, version, f"m{version}", f"d{version}", 1, None, None)
 
 
-def count_derived_files():
+def identify_file(file):
+    source, digest = file.url.split("/")[-2:]
+    return FileId("job", digest, source)
+
+
+async def count_derived_files():
+    # A shared call keeps its result for one iteration of the event loop.
+    await asyncio.sleep(0.01)
     gc.collect()
-    return sum(type(item) is DerivedFile for item in gc.get_objects())
+    return sum(type(item) is DerivedBytes for item in gc.get_objects())
 
 
-@pytest.mark.parametrize(("step_deviation", "digest_count"), [(0.1, 3), (1e-4, 1)])
+@pytest.fixture
+def derivation_counts(monkeypatch):
+    """By digest: how often a file has been derived."""
+    counts = Counter()
+    for name in ("_encode_copy", "_encode_difference"):
+
+        def count_call(*arguments, encode=getattr(derivation, name)):  # noqa: B008
+            counts[(file := encode(*arguments)).digest] += 1
+            return file
+
+        monkeypatch.setattr(derivation, name, count_call)
+    return counts
+
+
+async def run_rounds(cluster, round_count):
+    """Return each aggregator's descriptions of the last version's variants."""
+    services = [item.service for item in cluster.aggregators]
+    for _ in range(round_count):
+        await asyncio.gather(*(item.prepare_previews(cluster.job) for item in services))
+        preview = await cluster.service.describe_copy(cluster.job, NEAR, None)
+        await asyncio.gather(*(item.prepare_files(cluster.stage_version()) for item in services))
+        cluster.publish_version()
+    job, descriptions = cluster.job, []
+    for service in services:
+        base = await service.find_copy(job, preview.digest)
+        descriptions.append([await service.describe_copy(job, kind, base) for kind in VARIANTS])
+    return descriptions
+
+
+@pytest.mark.parametrize(("step_deviation", "digest_count"), [(0.1, len(VARIANTS)), (1e-4, 1)])
 async def test_file_count_does_not_grow_with_the_versions(step_deviation, digest_count):
-    aggregator, file_counts = FakeAggregator(step_deviation), []
+    cluster, file_counts = FakeCluster(step_deviation), []
     for _ in range(2):
         for _ in range(6):
-            aggregator.publish_version()
-            describe_copy = aggregator.service.describe_copy
-            files = [await describe_copy(aggregator.job, kind, None) for kind in VARIANTS]
-        file_counts.append(count_derived_files())
+            cluster.publish_version()
+            describe_copy = cluster.service.describe_copy
+            files = [await describe_copy(cluster.job, kind, None) for kind in VARIANTS]
+        file_counts.append(await count_derived_files())
     assert len({file.digest for file in files}) == digest_count
     assert file_counts[1] <= file_counts[0]
 
 
-async def test_copy_of_a_staged_version_is_served_only_after_its_publication():
-    aggregator = FakeAggregator(0.1)
-    aggregator.publish_version()
-    aggregator.publish_version()
-    file = await aggregator.service.describe_copy(aggregator.stage_version(), NEAR, None)
-    locations = [item.url.split("/")[-2:] for item in (file, file.difference)]
-    for location in locations:
-        with pytest.raises(RefusalError, match="no copy of a recent version"):
-            await aggregator.service.load_file("job", *location)
-    aggregator.publish_version()
-    contents = [await aggregator.service.load_file("job", *location) for location in locations]
+async def test_evicted_file_is_derived_again(monkeypatch, derivation_counts):
+    monkeypatch.setattr(derivation, "_MIN_CACHE_SIZE", 2 * VALUE_COUNT)
+    cluster = FakeCluster()
+    cluster.publish_version()
+    files = [await cluster.service.describe_copy(cluster.job, kind, None) for kind in VARIANTS]
+    content = await cluster.service.load_file(identify_file(files[0]))
+    assert (compute_digest(content), derivation_counts[files[0].digest]) == (files[0].digest, 2)
+
+
+async def test_copy_of_a_staged_version_is_served_only_encrypted_until_its_publication():
+    cluster = FakeCluster(aggregator_count=2)
+    cluster.publish_version()
+    cluster.publish_version()
+    file = await cluster.service.describe_copy(cluster.stage_version(), NEAR, None)
+    file_ids = [identify_file(item) for item in (file, file.difference)]
+    for service in (item.service for item in cluster.aggregators):
+        await service.prepare_files(cluster.stage_version())
+        for file_id in file_ids:
+            with pytest.raises(RefusalError, match="no copy of a recent version"):
+                await service.load_file(file_id)
+            content = await service.load_file(file_id, is_encrypted=True)
+            assert compute_digest(content) == file_id.digest
+    cluster.publish_version()
+    contents = [await cluster.service.load_file(file_id) for file_id in file_ids]
     assert list(map(len, contents)) == [file.size, file.difference.size]
 
 
-async def test_differences_from_the_last_cohorts_previews_are_prepared():
-    aggregator, previews = FakeAggregator(0.1), []
-    service = aggregator.service
+async def test_differences_from_the_last_cohorts_previews_are_prepared(derivation_counts):
+    cluster, previews = FakeCluster(), []
+    service = cluster.service
     for _ in range(3):
-        aggregator.publish_version()
-        await service.prepare_previews(aggregator.job)
-        file = await service.describe_copy(aggregator.job, FAR, None)
-        previews.append(await service.find_copy(aggregator.job, file.digest))
-    service.record_base(aggregator.job, previews[0])
-    await service.prepare_files(aggregator.stage_version())
-    aggregator.publish_version()
-    file_count = count_derived_files()
+        cluster.publish_version()
+        await service.prepare_previews(cluster.job)
+        file = await service.describe_copy(cluster.job, FAR, None)
+        previews.append(await service.find_copy(cluster.job, file.digest))
+    service.record_base(cluster.job, previews[0])
+    await service.prepare_files(cluster.stage_version())
+    cluster.publish_version()
+    derivation_count = derivation_counts.total()
     for kind in VARIANTS:
-        assert (await service.describe_copy(aggregator.job, kind, previews[1])).difference
-    assert count_derived_files() == file_count
+        assert (await service.describe_copy(cluster.job, kind, previews[1])).difference
+    assert derivation_counts.total() == derivation_count
+
+
+@pytest.mark.parametrize("aggregator_count", [2, 7])
+async def test_each_file_is_derived_once(derivation_counts, monkeypatch, aggregator_count):
+    monkeypatch.setattr(derivation, "get_hedge_seconds", lambda _: 60)
+    cluster = FakeCluster(aggregator_count=aggregator_count)
+    cluster.publish_version()
+    first, *others = await run_rounds(cluster, 3)
+    assert all(file.difference.base_digest for file in first)
+    assert others == [first] * len(others)
+    assert set(derivation_counts.values()) == {1}
+
+
+@pytest.mark.parametrize("fault", ["refusal", "silence", "wrong_bytes"])
+async def test_aggregator_derives_the_files_of_a_failed_owner(monkeypatch, fault):
+    monkeypatch.setattr(derivation, "get_hedge_seconds", lambda _: 0.01)
+    healthy, cluster = FakeCluster(), FakeCluster(aggregator_count=3)
+
+    async def fail_call(peer_url, request):
+        if fault == "refusal":
+            raise UnavailableError("this release does not serve the request")
+        if fault == "silence":
+            await asyncio.Event().wait()
+        return msgspec.msgpack.encode(DerivedBytes(b"other", "0" * 64, "0" * 64, 5))
+
+    cluster.call = fail_call
+    for item in (healthy, cluster):
+        item.publish_version()
+    assert await run_rounds(cluster, 1) == await run_rounds(healthy, 1) * 3
+
+
+async def test_cdn_name_hides_the_digest_and_cannot_be_changed():
+    cluster = FakeCluster()
+    cluster.publish_version()
+    file = await cluster.service.describe_copy(cluster.job, NEAR, None)
+    cdn, name = cluster.aggregators[0].artifacts.cdn, file.cdn.url.rpartition("/")[2]
+    assert cdn.parse_name(name) == identify_file(file)
+    assert file.digest not in name
+    assert file.cdn.key != file.difference.cdn.key
+    for other_name in (name[1:], name[:40], name.swapcase(), "", "é"):
+        with pytest.raises(RefusalError, match="no file has this name"):
+            cdn.parse_name(other_name)

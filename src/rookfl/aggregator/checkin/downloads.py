@@ -2,7 +2,8 @@
 
 import math
 
-from rookfl.aggregator.downloads.differences import FAR, NEAR, VARIANTS, Copy, DifferenceService
+from rookfl.aggregator.downloads.derivation import FAR, NEAR, VARIANTS, Copy
+from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.core.placement.prefetch_schedule import PrefetchSchedule
 from rookfl.core.records.health import NodeHealth
 from rookfl.core.records.rounds import Round
@@ -42,7 +43,7 @@ class MemberDownloads:
         self, job: Job, pseudonym: bytes, request: CheckIn
     ) -> ModelVersion | None:
         """Return the copy that the member trains in a round on `job.latest`."""
-        base = await self._differences.find_copy(job, request.prefetched_digest)
+        base = await self._find_base(job, pseudonym, request)
         self._differences.record_base(job, base)
         return await self._differences.describe_copy(job, _select_variant(pseudonym), base)
 
@@ -50,7 +51,7 @@ class MemberDownloads:
         self, job: Job, round_: Round, pseudonym: bytes, request: CheckIn
     ) -> ModelVersion | None:
         """The more steps precede the member's round, the less precision is of use."""
-        base = await self._differences.find_copy(job, request.prefetched_digest)
+        base = await self._find_base(job, pseudonym, request)
         lead = _count_earlier_rounds(job, round_)
         kind = (_select_variant(pseudonym), NEAR, FAR)[min(lead, 2)]
         return await self._differences.describe_copy(job, kind, base)
@@ -66,8 +67,12 @@ class MemberDownloads:
         elapsed_seconds = self._view.clock.get_time() - job.active_round.opened_at
         if not is_catch_up_useful(job, round_, request, elapsed_seconds):
             return False
-        base: Copy | None = await self._differences.find_copy(job, request.prefetched_digest)
+        base = await self._differences.find_copy(job, request.prefetched_digest)
         return base is not None and base.record.version < job.latest.version
+
+    async def _find_base(self, job: Job, pseudonym: bytes, request: CheckIn) -> Copy | None:
+        variants = [_select_variant(pseudonym)]
+        return await self._differences.find_copy(job, request.prefetched_digest, variants)
 
 
 def uses_differences(job: Job, round_: Round, request: CheckIn) -> bool:

@@ -1,8 +1,8 @@
 """Writes the difference between two int8 files (docs/protocol.md, "Differences").
 
 Blocks are ordered by the size of their residuals, so that each DEFLATE block has a Huffman table
-that fits its symbols. One kernel does all the work, because a thread must wait for the GIL after
-every call, and a busy event loop makes each wait long (journal/difference-downloads.md).
+that fits its symbols. One kernel does all but the compression, because a thread must wait for the
+GIL after every call, and a busy event loop makes each wait long (journal/difference-downloads.md).
 """
 
 import math
@@ -11,7 +11,6 @@ import zlib
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.aggregator.downloads.huffman import encode_literals
 from rookfl.protocol.differences import FACTOR_BITS, MAX_FACTOR, ROW_SIZE, Bytes, Codes
 from rookfl.protocol.encodings import parse_quantization
 from rookfl.system.jit.lazy_numba import njit
@@ -22,8 +21,8 @@ from rookfl.tensors.quantization import BLOCK_SIZE, SCALE_BYTES
 _INVERSE_OF_THREE = 171
 # Fewer blocks do not pay for a Huffman table of their own.
 _MIN_GROUP_SIZE = 128
-# zlib writes fewer residual bytes than this, because its Huffman tables are smaller.
-_MIN_LITERAL_SIZE = 2**16
+# Fewer residual bytes than this share one Huffman table.
+_MIN_SPLIT_SIZE = 2**16
 # DEFLATE with a window of 32 KiB (RFC 1950).
 _ZLIB_HEADER = b"\x78\x01"
 
@@ -42,25 +41,28 @@ def encode_difference(content: bytes, base: bytes | None = None) -> bytes:
     head, residuals, offsets, plain_bytes = _encode_sections(
         np.frombuffer(content, np.uint8), np.frombuffer(base, np.uint8), ranges
     )
-    # Residuals have no repeated strings. Z_RLE finds only runs, such as an unchanged tensor's.
-    compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS, memLevel=8, strategy=zlib.Z_RLE)
-    layout = np.array([len(ranges), *ranges.flat], "<u4")
-    first_section = layout.tobytes() + head.tobytes()
-    parts = [_ZLIB_HEADER, compressor.compress(first_section)]
-    if residuals.size < _MIN_LITERAL_SIZE:
-        parts += compressor.flush(zlib.Z_BLOCK), compressor.compress(residuals.data)
-        parts.append(compressor.flush(zlib.Z_BLOCK))
+    layout = np.array([len(ranges), *ranges.flat], "<u4").view(np.uint8)
+    if residuals.size < _MIN_SPLIT_SIZE:
+        sections = [[np.concatenate([layout, head]), residuals, plain_bytes], [], []]
     else:
-        # A full flush ends at a byte boundary, and no later match refers to the bytes before it.
-        parts += compressor.flush(zlib.Z_FULL_FLUSH), encode_literals(residuals, offsets).tobytes()
-    parts += compressor.compress(plain_bytes.data), compressor.flush()
-    checksum = zlib.adler32(residuals.data, zlib.adler32(first_section))
-    return b"".join([*parts, zlib.adler32(plain_bytes.data, checksum).to_bytes(4)])
+        planes = np.split(head, SCALE_BYTES + 1)
+        sections = [[layout, *planes], np.split(residuals, np.unique(offsets)), [plain_bytes]]
+    parts, checksum = [_ZLIB_HEADER], zlib.adler32(b"")
+    # Z_RLE finds only runs, such as an unchanged tensor's. Many residuals have no repeated strings.
+    for spans, strategy in zip(
+        sections, (zlib.Z_RLE, zlib.Z_HUFFMAN_ONLY, zlib.Z_RLE), strict=True
+    ):
+        compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS, memLevel=9, strategy=strategy)
+        for span in filter(len, spans):
+            parts += compressor.compress(span.data), compressor.flush(zlib.Z_BLOCK)
+            checksum = zlib.adler32(span.data, checksum)
+        # The next compressor starts at a byte boundary.
+        parts += [compressor.flush(zlib.Z_SYNC_FLUSH)] if spans else []
+    return b"".join([*parts, compressor.flush(), checksum.to_bytes(4)])
 
 
 def compile_encoder_kernels() -> None:
     encode_difference(encode_tensors({}))
-    encode_literals(np.zeros(0, np.uint8), np.zeros(1, np.int64))
 
 
 def _find_int8_ranges(content: bytes) -> NDArray[np.int64]:

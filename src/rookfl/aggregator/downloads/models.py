@@ -2,6 +2,7 @@
 
 from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.caches import DerivedFile, JobCaches, StoredModel, list_evaluated_models
+from rookfl.aggregator.downloads.derivation import FileDeriver
 from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.aggregator.downloads.scored_models import ScoredModelCache
 from rookfl.core.records.identifiers import BlobId
@@ -15,12 +16,14 @@ from rookfl.storage.state.view import ClusterView
 
 
 class ModelService:
-    def __init__(self, view: ClusterView, caches: JobCaches, artifacts: ArtifactStore) -> None:
+    def __init__(
+        self, view: ClusterView, caches: JobCaches, artifacts: ArtifactStore, deriver: FileDeriver
+    ) -> None:
         self._view = view
         self._caches = caches
         self._artifacts = artifacts
         self.scored_models = ScoredModelCache(view, caches)
-        self.differences = DifferenceService(view, caches, artifacts)
+        self.differences = DifferenceService(view, caches, artifacts, deriver)
 
     async def read_latest_version(self, job_id: str, highest_version: int) -> ModelVersion:
         job = await self.read_job(job_id, highest_version)
@@ -40,10 +43,17 @@ class ModelService:
         if (model := release.model) is None:
             return device.ServedRelease(release.number, None)
         file = model.served_file
-        url = self._artifacts.format_url(job_id, file.digest)
-        return device.ServedRelease(
-            release.number, ModelVersion(model.version, file.digest, file.size, url)
-        )
+        description = self._artifacts.describe_file(job_id, model.version, file.digest, file.size)
+        return device.ServedRelease(release.number, description)
+
+    async def load_encrypted_file(self, name: str) -> tuple[str, memoryview]:
+        """Return the job ID and the ciphertext of a file's name on the CDN."""
+        job_id, digest, source = file_id = self._artifacts.cdn.parse_name(name)
+        if source:
+            content = await self.differences.load_file(file_id, is_encrypted=True)
+        else:
+            content = await self.load_published_model(job_id, digest)
+        return job_id, await self._artifacts.cdn.encrypt_file(digest, content)
 
     async def load_published_model(self, job_id: str, digest: str) -> bytes:
         """Return a released model, or a recent version's model or its quantized copy."""
@@ -76,8 +86,8 @@ class ModelService:
         return job
 
     def describe_model(self, job_id: str, record: StoredModel) -> ModelVersion:
-        url = self._artifacts.format_url(job_id, record.model_digest)
-        return ModelVersion(record.version, record.model_digest, record.model_size, url)
+        fields = record.version, record.model_digest, record.model_size
+        return self._artifacts.describe_file(job_id, *fields)
 
     async def describe_quantized_model(
         self, job_id: str, record: StoredModel
@@ -91,8 +101,7 @@ class ModelService:
         """Without a `copy`, describe the model itself."""
         if copy is None:
             return self.describe_model(job_id, record)
-        url = self._artifacts.format_url(job_id, copy.digest)
-        return ModelVersion(record.version, copy.digest, len(copy.content), url)
+        return self._artifacts.describe_file(job_id, record.version, copy.digest, len(copy.content))
 
     async def describe_download(
         self, job_id: str, model: StoredModel, is_quantized: bool

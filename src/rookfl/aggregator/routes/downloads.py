@@ -4,6 +4,7 @@ import functools
 import re
 from http import HTTPStatus
 
+from rookfl.aggregator.downloads.cdn import FileId
 from rookfl.aggregator.routes.requests import Authenticator, Route
 from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.timeouts import create_hold_limit
@@ -28,6 +29,7 @@ class DownloadRoutes:
         self.routes: list[Route] = [
             ("GET", device.MODEL_PATH, self._get_model),
             ("GET", device.DERIVED_FILE_PATH, self._get_derived_file),
+            ("GET", device.CDN_FILE_PATH, self._get_encrypted_file),
             ("POST", device.SPEED_TEST_PATH, self._post_speed_test),
         ]
 
@@ -52,17 +54,23 @@ class DownloadRoutes:
         device_id = self._authenticate_device(request)
         self._redirector.check_download(job_id, device_id, request.path)
         with self._hold_limit:
-            content = await self._models.differences.load_file(job_id, source, digest)
+            content = await self._models.differences.load_file(FileId(job_id, digest, source))
         return self._create_file_response(request, job_id, digest, content)
 
+    async def _get_encrypted_file(self, request: Request, name: str) -> Response:
+        with self._hold_limit:
+            job_id, content = await self._models.load_encrypted_file(name)
+        # A name has only one content, so its entity tag can be constant.
+        return self._create_file_response(request, job_id, "encrypted", content)
+
     def _create_file_response(
-        self, request: Request, job_id: str, digest: str, model: bytes
+        self, request: Request, job_id: str, tag: str, model: bytes | memoryview
     ) -> Response:
         headers = {
             "Accept-Ranges": "bytes",
             "Cache-Control": "public, max-age=31536000, immutable, no-transform",
             "Content-Type": "application/octet-stream",
-            "ETag": f'"{digest}"',
+            "ETag": f'"{tag}"',
         }
         known_tags = request.headers.get("if-none-match", "")
         if known_tags == "*" or headers["ETag"] in known_tags:

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from rookfl.client.check_ins import CheckInSender
 from rookfl.client.file_store import FileStore
+from rookfl.client.http.cdn import CdnClient
 from rookfl.client.http.failover import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
     FailoverClient,
@@ -72,7 +73,8 @@ class DeviceState:
         self.interruption_rate: float | None = None
         # None unless the device is invited.
         self.prefetch_state: PrefetchState | None = None
-        self._prefetcher = Prefetcher(self._client)
+        self.cdn = CdnClient(transport)
+        self._prefetcher = Prefetcher(self._client, self.cdn)
         self.files = FileStore()
         self.accepts_differences = True
         # The ticket and the update ID of the last upload that may be counted.

@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from http import HTTPStatus
 
 from rookfl.client.http.transport import Response
+from rookfl.protocol.cdn import create_file_cipher
+from rookfl.protocol.device import CdnFile
 from rookfl.protocol.errors import UnavailableError
 
 # A short body can arrive with its headers, which would suggest an infinite speed.
@@ -37,6 +39,9 @@ class Download:
     measured_seconds: float = 0.0
     # The shortest time from a request to its response headers.
     latency_seconds: float = math.inf
+    cdn: CdnFile | None = field(default=None, repr=False)
+    # Gets a decrypted chunk's offset and bytes, and returns equal bytes that other devices share.
+    share_chunk: Callable[[int, bytes], bytes] | None = None
 
     @property
     def received_size(self) -> int:
@@ -45,6 +50,10 @@ class Download:
     @property
     def bytes_per_second(self) -> float | None:
         return self.measured_size / self.measured_seconds if self.measured_size else None
+
+    def has_range(self, end_offset: int | None) -> bool:
+        """Return whether the content is incomplete, but has its bytes before `end_offset`."""
+        return end_offset is not None and end_offset <= self.received_size < (self.size or 0)
 
     def join_chunks(self) -> bytes:
         return b"".join(self.chunks)
@@ -69,14 +78,26 @@ class Download:
         return {"Range": f"bytes={offset}-"} if offset else {}
 
     async def read_response(
-        self, url: str, response: Response, started_at: float, clock: Callable[[], float]
+        self,
+        url: str,
+        response: Response,
+        started_at: float,
+        clock: Callable[[], float],
+        key: bytes | None = None,
     ) -> None:
-        """Append the body of a request that was sent at the time `started_at` of `clock`."""
+        """Append the body of a request that was sent at the time `started_at` of `clock`.
+
+        The chunks are decrypted with `key`, so an aggregator can continue a CDN's download.
+        """
         latency_seconds = clock() - started_at
         if response.status != HTTPStatus.PARTIAL_CONTENT:
             self.chunks.clear()
         offset = first_offset = self.received_size
+        cipher = create_file_cipher(key, offset) if key else None
         async for chunk in response.chunks:
+            if cipher:
+                chunk = cipher.update(chunk)
+                chunk = self.share_chunk(offset, chunk) if self.share_chunk else chunk
             if self.store_chunk:
                 self.store_chunk(offset, chunk)
             self.chunks.append(chunk)

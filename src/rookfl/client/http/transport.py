@@ -163,7 +163,7 @@ class _Connector(aiohttp.TCPConnector):
         self._connect_timeout_seconds = timeout_seconds
 
     async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
-        async with _limit_wait(self._connect_timeout_seconds):
+        async with limit_wait(self._connect_timeout_seconds):
             return await super().connect(*arguments, **options)
 
 
@@ -185,7 +185,7 @@ class _Body(aiohttp.Payload):
     async def write(self, writer: AbstractStreamWriter) -> None:
         async for chunk in self._iterate_source():
             view = memoryview(chunk).cast("B")
-            async with _limit_wait(self._timeout_seconds) as restart_timeout:
+            async with limit_wait(self._timeout_seconds) as restart_timeout:
                 for start in range(0, len(view), _CHUNK_BYTES):
                     await writer.write(view[start : start + _CHUNK_BYTES])
                     await writer.drain()
@@ -210,14 +210,14 @@ async def _limit_response_wait(
 ) -> AsyncIterator[None]:
     """After a half-close aiohttp stops its read timeout, while TLS still waits to flush `body`."""
     try:
-        async with _limit_wait(timeout_seconds, body.written) if body else nullcontext():
+        async with limit_wait(timeout_seconds, body.written) if body else nullcontext():
             yield
     except TimeoutError as error:
         raise _convert_error(url, error) from error
 
 
 @asynccontextmanager
-async def _limit_wait(
+async def limit_wait(
     timeout_seconds: float, start_event: asyncio.Event | None = None
 ) -> AsyncIterator[Callable[[], None]]:
     """Like `asyncio.timeout`, but a delay of this process's event loop counts as one step.
@@ -261,7 +261,7 @@ async def _iterate_response(
     try:
         while not content.at_eof():
             # After a framing error, aiohttp stops its read timeout and does not fail the reader.
-            async with nullcontext() if content.is_eof() else _limit_wait(timeout_seconds):
+            async with nullcontext() if content.is_eof() else limit_wait(timeout_seconds):
                 chunk, _ = await content.readchunk()
             if chunk:
                 yield chunk

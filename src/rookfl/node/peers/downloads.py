@@ -28,3 +28,18 @@ class StageVersion(PeerRequest, frozen=True):
 
     job_id: str
     record: VersionRecord
+
+
+# A copy's version, the parent whose step sets its grid, and its kind.
+CopyFields = tuple[VersionRecord, VersionRecord | None, str]
+
+
+class GetDerivedFile(PeerRequest, frozen=True):
+    """To the aggregator that owns `copy`. The reply is its `DerivedBytes`, or nil."""
+
+    job_id: str
+    # Describes the settings that determine a copy, which must be the owner's too.
+    settings: str
+    copy: CopyFields
+    is_difference: bool
+    base: CopyFields | None

@@ -42,8 +42,8 @@ class Link:
         self._group = group
         self._time_scale = time_scale
         self._counters = counters
-        # The file or difference that the phone downloads now.
-        self.shared_model: SharedModel | None = None
+        # The file or difference that the phone downloads now, by the last segment of each URL.
+        self.shared_models: dict[str, SharedModel] = {}
         # The monotonic time of the round's deadline.
         self.deadline = 0.0
 
@@ -76,8 +76,8 @@ class Link:
     def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
         if request.method == "PUT":
             return self._send_upload(request)
-        if self.shared_model and request.url.endswith(self.shared_model.digest):
-            return self._send_download(request, self.shared_model)
+        if model := self.shared_models.get(request.url.rpartition("/")[2]):
+            return self._send_download(request, model)
         if request.body and request.url.endswith(SPEED_TEST_PATH):
             request = dataclasses.replace(request, body=self._iterate_speed_test(request))
         return self._connections.send_request(request)

@@ -1,6 +1,9 @@
 """The `FileStore` of a simulated phone."""
 
 from collections.abc import Callable
+from typing import cast
+
+from msgspec import structs
 
 from rookfl.client.file_store import FileStore, rebuild_download
 from rookfl.client.http.downloads import Download
@@ -21,8 +24,14 @@ class SharedFiles(FileStore):
         self._rebuilt_model: SharedModel | None = None
 
     def create_download(self, file: ModelVersion | Difference) -> Download:
-        self._link.shared_model = self._get_shared_model(file)
-        return super().create_download(file)
+        shared, download = self._get_shared_model(file), super().create_download(file)
+        self._link.shared_models = {file.digest: shared}
+        if file.cdn:
+            # The key identifies the encrypted bytes.
+            encrypted = self._get_shared_model(structs.replace(file, digest=file.cdn.key))
+            self._link.shared_models[file.cdn.url.rpartition("/")[2]] = encrypted
+            download.share_chunk = cast(Callable[[int, bytes], bytes], shared.deduplicate_chunk)
+        return download
 
     async def rebuild_file(
         self, model: ModelVersion, difference: Download, base: Download | None

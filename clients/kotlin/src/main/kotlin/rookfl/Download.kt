@@ -8,7 +8,7 @@ import java.nio.channels.FileChannel
 import java.security.MessageDigest
 import kotlin.math.max
 import kotlin.math.min
-import okhttp3.Request
+import okhttp3.Response
 import org.json.JSONObject
 
 private const val INVALID_DIFFERENCE = "invalid_difference"
@@ -80,9 +80,7 @@ internal class Download(
         val maxOffset = max(0, totalSize - size)
         RandomAccessFile(partialFile, "rw").use { it.setLength(min(it.length(), maxOffset)) }
         val endOffset = min(partialFile.length() + size, totalSize)
-        session.retryRequest(source.getString("url"), timeoutMillis) { request ->
-            appendBytes(request, endOffset, meter)
-        }
+        fetchBytes(endOffset, timeoutMillis, meter) {}
         if (file.exists()) 0 else totalSize - partialFile.length()
     }
 
@@ -98,13 +96,11 @@ internal class Download(
         }
 
     private fun fetchSource(timeoutMillis: Long, meter: DownloadMeter) {
-        session.retryRequest(source.getString("url"), timeoutMillis) { request ->
-            appendBytes(request, totalSize, meter)
+        fetchBytes(totalSize, timeoutMillis, meter) {
             val (actual, expected) = computeDigest(partialFile) to source.getString("digest")
             if (actual != expected) {
                 partialFile.delete()
-                val message = "the download has digest $actual; expected $expected"
-                throw RookflException("wrong_digest", message, isRetryable = true)
+                throw IOException("the download has digest $actual; expected $expected")
             }
         }
     }
@@ -133,32 +129,73 @@ internal class Download(
     private fun deleteFiles(predicate: (File) -> Boolean) =
         directory.listFiles().orEmpty().filter(predicate).forEach(File::delete)
 
-    private fun appendBytes(request: Request.Builder, endOffset: Long, meter: DownloadMeter) {
-        val offset = partialFile.length()
-        if (offset >= endOffset) return
+    /** Tries the CDN, and then the aggregators. [checkBytes] throws an [IOException]. */
+    private fun fetchBytes(
+        endOffset: Long,
+        timeoutMillis: Long,
+        meter: DownloadMeter,
+        checkBytes: () -> Unit,
+    ) {
+        if (partialFile.length() >= endOffset) {
+            try {
+                return checkBytes()
+            } catch (error: IOException) {
+                // The stored bytes were wrong, and are now deleted.
+            }
+        }
+        source.optJSONObject("cdn")?.let { cdn ->
+            val (range, startSeconds) = startRange(endOffset) to getMonotonicSeconds()
+            session.cdn.sendRequest(cdn.getString("url"), range) { response ->
+                appendBytes(response, startSeconds, meter, cdn.getString("key"))
+                checkBytes()
+            }?.let { return }
+        }
+        session.retryRequest(source.getString("url"), timeoutMillis) { request ->
+            startRange(endOffset)?.let { request.header("Range", it) }
+            val startSeconds = getMonotonicSeconds()
+            session.sendRequest(request) { response ->
+                appendBytes(response, startSeconds, meter, null)
+                checkBytes()
+            }
+        }
+    }
+
+    /** Checks the daily limit, and returns the `Range` of the missing bytes before [endOffset]. */
+    private fun startRange(endOffset: Long): String? {
+        // A failed response may have sent bytes beyond the range, or all of them.
+        val offset = partialFile.length().takeIf { it < endOffset } ?: 0
+        if (offset == 0L) partialFile.delete()
         state.checkByteLimit(totalSize - offset)
-        if (endOffset < totalSize) request.header("Range", "bytes=$offset-${endOffset - 1}")
-        else if (offset > 0) request.header("Range", "bytes=$offset-")
-        val startSeconds = getMonotonicSeconds()
-        session.sendRequest(request) { response ->
-            val headerSeconds = getMonotonicSeconds() - startSeconds
-            // A proxy may ignore Range and send the whole file.
-            FileOutputStream(partialFile, response.code() == 206).use { output ->
-                state.checkByteLimit(totalSize - partialFile.length())
-                var receivedSize = 0L
-                try {
-                    readChunks(response.body()!!.byteStream()) { chunk, size ->
-                        state.recordBytes(size)
-                        output.write(chunk, 0, size)
-                        receivedSize += size
-                        if (partialFile.length() > totalSize) {
-                            throw IOException("over $totalSize bytes received")
-                        }
+        val lastOffset = if (endOffset < totalSize) "${endOffset - 1}" else ""
+        return "bytes=$offset-$lastOffset".takeIf { it != "bytes=0-" }
+    }
+
+    /** The file holds decrypted bytes, so an aggregator can continue a CDN's download. */
+    private fun appendBytes(
+        response: Response,
+        startSeconds: Double,
+        meter: DownloadMeter,
+        key: String?,
+    ) {
+        val headerSeconds = getMonotonicSeconds() - startSeconds
+        // A proxy may ignore Range and send the whole file.
+        FileOutputStream(partialFile, response.code() == 206).use { output ->
+            state.checkByteLimit(totalSize - partialFile.length())
+            val cipher = key?.let { createFileCipher(it, partialFile.length()) }
+            var receivedSize = 0L
+            try {
+                readChunks(response.body()!!.byteStream()) { chunk, size ->
+                    state.recordBytes(size)
+                    cipher?.update(chunk, 0, size, chunk)
+                    output.write(chunk, 0, size)
+                    receivedSize += size
+                    if (partialFile.length() > totalSize) {
+                        throw IOException("over $totalSize bytes received")
                     }
-                } finally {
-                    val elapsedSeconds = getMonotonicSeconds() - startSeconds
-                    meter.recordTransfer(receivedSize, elapsedSeconds, headerSeconds)
                 }
+            } finally {
+                val elapsedSeconds = getMonotonicSeconds() - startSeconds
+                meter.recordTransfer(receivedSize, elapsedSeconds, headerSeconds)
             }
         }
     }

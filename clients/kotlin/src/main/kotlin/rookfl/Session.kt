@@ -17,6 +17,8 @@ internal class Session(
     val state: DeviceState,
     val cancellation: Cancellation,
 ) {
+    val cdn by lazy { Cdn(transport.client, state, cancellation) }
+
     fun getToken() = transport.getToken()
 
     fun fetchJson(request: Request.Builder) = transport.fetchJson(request, cancellation)

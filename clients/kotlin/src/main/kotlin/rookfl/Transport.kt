@@ -56,7 +56,7 @@ internal class Transport(
 
     /** The URL to which a check-in was redirected. Its origin replaces the entry until it fails. */
     @Volatile var preferredUrl: HttpUrl? = null
-    private val client =
+    val client: OkHttpClient =
         baseClient
             .newBuilder()
             .protocols(listOf(Protocol.HTTP_1_1))

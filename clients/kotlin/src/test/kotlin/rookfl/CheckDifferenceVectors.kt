@@ -8,7 +8,7 @@ import org.json.JSONArray
 import org.json.JSONObject
 
 private fun JSONObject.getBytes(key: String): ByteArray? =
-    if (isNull(key)) null else getString(key).chunked(2).map { it.toInt(16).toByte() }.toByteArray()
+    if (isNull(key)) null else parseHex(getString(key))
 
 fun main(arguments: Array<String>) {
     val vectors = JSONArray(File(arguments.single()).readText())
