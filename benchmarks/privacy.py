@@ -9,15 +9,25 @@ import typer
 from msgspec import structs
 
 from benchmarks.accuracy import centralized
-from benchmarks.accuracy.cases import CASES
+from benchmarks.accuracy import cases
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.metrics import summarize_run, summarize_seeds
 from rookfl.core.devices.selection import compute_pseudonym
 from rookfl.core.privacy.mechanism import decode_state
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.simulator.scenario import Distribution, Group, Scenario
 from testkit.workers import create_worker_pool
 
 DELTA = 1e-8
+
+_HEAVY_TAILED_GROUP = Group(
+    example_count=Distribution(32, sigma=1.4, min=1, max=2048),
+    upload_mbit_per_second=Distribution(5, 0.6, 1.12, min=0.5, max=200),
+    download_mbit_per_second=Distribution(10, 0.6, 1.12, min=0.5, max=200),
+)
+CASES = cases.CASES | {
+    "heavy-tailed": cases.Case(Scenario(language_seed=7, groups=(_HEAVY_TAILED_GROUP,)))
+}
 
 
 class PrivateJob(InProcessJob):
@@ -50,9 +60,11 @@ def _get_pseudonym(phone):
     return compute_pseudonym(b"", 0, phone.device_id, has_tag=True)
 
 
-def create_job_table(cohort_size, fine_tune=False, **privacy):
+def create_job_table(cohort_size, fine_tune=False, is_secure=False, **privacy):
     privacy = {"delta": DELTA} | privacy
     table = {"cohort_size": cohort_size, "quorum": cohort_size // 2, "privacy": privacy}
+    if is_secure:
+        table["secure_aggregation"] = {}
     return table | {"optimizer": {"fine_tune": fine_tune}}
 
 
@@ -73,6 +85,8 @@ def run_benchmark(
     min_separation: int | None = None,
     cohort_size: int = 6000,
     fine_tune: Annotated[bool, typer.Option(help="Do not declare the random start.")] = False,
+    delta: float = DELTA,
+    is_secure: Annotated[bool, typer.Option("--secure", help="The key holders add noise.")] = False,
 ) -> None:
     """Train with a budget and a declared random start, and print one line of JSON per epsilon."""
     case = CASES[scenario]
@@ -82,7 +96,9 @@ def run_benchmark(
             table = create_job_table(
                 cohort_size,
                 fine_tune,
+                is_secure,
                 epsilon=epsilon,
+                delta=delta,
                 round_count=round_count,
                 min_separation=min_separation,
             )
