@@ -8,8 +8,7 @@ from typing import Annotated
 import typer
 from msgspec import structs
 
-from benchmarks.accuracy import centralized
-from benchmarks.accuracy import cases
+from benchmarks.accuracy import cases, centralized
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.metrics import summarize_run, summarize_seeds
 from rookfl.core.devices.selection import compute_pseudonym

@@ -217,7 +217,7 @@ class VirtualJob:
         if plan.secure:
             generator = np.random.default_rng([self.seed, round_id, 1])
             arguments = self.config, plan, self.manifest, self.model, round_id
-            return VirtualMaskedSum(*arguments, generator)
+            return VirtualMaskedSum(*arguments, generator, self.seed)
         return Accumulator(
             count_sum_values(plan, model_schema),
             create_base_vector(plan, self.model),

@@ -8,8 +8,11 @@ from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.metric_weights import get_metric_factors
 from rookfl.core.aggregation.planning import compute_weight, estimate_work
 from rookfl.core.aggregation.secure_rounds import Unmasking, list_updates
-from rookfl.core.masking.descriptor import Attempt
+from rookfl.core.masking.descriptor import SEED_COUNT, Attempt
 from rookfl.core.masking.endorsements import compute_endorsement_message
+from rookfl.core.masking.noise_plans import TRAINING_SERIES, NoisePlan
+from rookfl.core.privacy.accounting import create_noise_budget
+from rookfl.core.privacy.holder_noise import draw_noise
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierEntry
 from rookfl.core.secure import encoding, sums
@@ -17,6 +20,7 @@ from rookfl.core.secure.parameters import (
     create_descriptor,
     create_encoding_parameters,
 )
+from rookfl.core.secure.plans import get_max_norm
 from rookfl.core.secure.slices import get_slice_index
 from rookfl.core.secure.tail import MAX_METRIC_FACTOR
 from rookfl.tensors import get_schema
@@ -30,14 +34,19 @@ _HEADER_DIGEST = bytes(32)
 class VirtualMaskedSum(Accumulator):
     """Does the work of the phones' SDK, the aggregators and the key holders."""
 
-    def __init__(self, config, plan, parent, model, round_id, generator):
+    def __init__(self, config, plan, parent, model, round_id, generator, noise_seed=0):
         """`parent` is the manifest of `model`."""
         self._config, self._plan, self._generator = config, plan, generator
-        self.parameters = create_encoding_parameters(config, plan, get_schema(model))
+        self._noise, account = None, parent.privacy
+        if account and account.has_holder_noise:
+            budget = create_noise_budget(config.privacy, account)
+            self._noise = NoisePlan(budget, TRAINING_SERIES, account.spent_round_count + 1)
+        self.parameters = create_encoding_parameters(config, plan, get_schema(model), self._noise)
         attempt = Attempt(parent.job_id, round_id, parent.version, parent.model_digest)
         keys = _HOLDERS.create_descriptor(attempt).attempt_keys
         self.descriptor = create_descriptor(self.parameters, attempt, keys)
         self._base_vector = flatten_update(self.parameters, model)
+        self._pair_secrets = [f"{noise_seed}/{i}".encode() for i in range(SEED_COUNT)]
         self._metric_factors = get_metric_factors(plan)
         self._control_span = encoding.find_control_span(self.parameters, model)
         self._tensor_spans = encoding.list_tensor_spans(self.parameters, model)
@@ -83,10 +92,14 @@ class VirtualMaskedSum(Accumulator):
             checksum = kernels.compute_checksum(self.total) * inverse % kernels.CHECKSUM_MODULUS
             self.entries[key] = structs.replace(entry, checksum=checksum)
         updates = list_updates(descriptor, self.entries.values())
-        message = compute_endorsement_message(descriptor, updates, _HEADER_DIGEST)
+        message = compute_endorsement_message(descriptor, updates, _HEADER_DIGEST, self._noise)
         signatures = {index: key.sign(message) for index, key in enumerate(_HOLDERS.signing_keys)}
         mask_sums = sums.MaskSums(
-            np.zeros((descriptor.slice_count, descriptor.value_count), np.uint16),
+            np.zeros((descriptor.slice_count, descriptor.value_count), np.uint32),
             np.zeros((descriptor.slice_count, descriptor.tail_count), np.uint64),
         )
-        return Unmasking(descriptor, _HEADER_DIGEST, signatures, mask_sums)
+        words = mask_sums.words.reshape(-1)
+        for secret in self._pair_secrets if self._noise else ():
+            noise = draw_noise(secret, "", self._noise, get_max_norm(descriptor), words.size)
+            words -= noise.view(np.uint32)
+        return Unmasking(descriptor, _HEADER_DIGEST, signatures, mask_sums, self._noise)

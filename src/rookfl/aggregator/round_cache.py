@@ -128,6 +128,6 @@ def _create_training(
 ) -> tuple[Task, SumProtocol]:
     model, roles = decode_model(job.config, content)
     task = TrainingTask(job.config, planned.plan, device_classes, content, model, roles)
-    if descriptor := derive_descriptor(job, round_id, planned.attempt_keys, task.plan, task.schema):
+    if descriptor := derive_descriptor(job, round_id, planned, task.plan, task.schema):
         return task, MaskedSum(task, descriptor)
     return task, PlainSum(task, create_base_vector(task.plan, model))

@@ -288,9 +288,10 @@ def _create_tables(
     use_peer_tls: bool,
 ) -> dict[str, dict[str, Any]]:
     enrollment = {"enrollment_keys": keys.enrollment} if keys.enrollment else {}
+    pins = {"holder_keys": [keys.holders[node.name] for node in key_holders]}
     tables = {
         node.name: merge_tables(
-            _create_common_table(node, use_tls) | enrollment | {"holder_index": index},
+            _create_common_table(node, use_tls) | enrollment | pins | {"holder_index": index},
             node.settings,
         )
         for index, node in enumerate(key_holders)

@@ -21,7 +21,11 @@ from rookfl.core.masking.endorsements import (
     decode_header,
     verify_endorsements,
 )
+from rookfl.core.masking.noise_plans import NoisePlan
+from rookfl.core.secure.plans import decode_task_plan
+from rookfl.key_holder.budget_ledger import Participants
 from rookfl.key_holder.endorsement_counts import EndorsementCounts, ListedDevices
+from rookfl.key_holder.noise_source import NoiseSource
 from rookfl.node.key_holders.config import KeyHolderConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.secure import envelopes, masks
@@ -30,6 +34,7 @@ from rookfl.protocol.secure import envelopes, masks
 MAX_REPORTS_PER_DEVICE = 8
 
 _REGISTRATION_SIZE = 1536
+_NOISE_WORD_SIZE = 4
 
 
 @dataclass
@@ -42,6 +47,8 @@ class UnusedKey:
     created_at: float
     # As of `created_at`. Reports are checked against it, and the list against the database.
     listed_devices: ListedDevices
+    participants: Participants
+    noise: NoisePlan | None
 
 
 class InvalidTokenError(MaskingError):
@@ -76,7 +83,18 @@ class _CheckedList(NamedTuple):
 class AttemptState:
     """Several threads may call it. `MaskingError` refuses one report, and `RefusalError` more."""
 
-    def __init__(self, config: KeyHolderConfig, descriptor: Descriptor, key: UnusedKey) -> None:
+    def __init__(
+        self,
+        config: KeyHolderConfig,
+        descriptor: Descriptor,
+        key: UnusedKey,
+        noise_source: NoiseSource,
+    ) -> None:
+        if not set(decode_task_plan(descriptor).subject_digests) <= key.listed_devices.tags.keys():
+            raise MaskingError("the plan has other subject_digests than the attempt's key")
+        self._noise, self._participants = key.noise, key.participants
+        # None once they are in the sums.
+        self._noise_words = noise_source.start_drawing(descriptor, key.noise) if key.noise else None
         self.descriptor = descriptor
         self.key = key.key
         self.created_at = key.created_at
@@ -103,6 +121,10 @@ class AttemptState:
     @property
     def is_endorsed(self) -> bool:
         return self._endorsed_list is not None
+
+    @property
+    def has_pending_noise(self) -> bool:
+        return self._noise_words is not None
 
     @property
     def is_released(self) -> bool:
@@ -138,7 +160,8 @@ class AttemptState:
                     self.register_report(headers[index], sealed[index], None)
             checked = self._get_checked_list(headers)
             if self._endorsed_list is None:
-                counts.read_devices(self._model_digests).check_devices(checked.device_ids)
+                attempt = self.descriptor.attempt
+                counts.check_list(attempt, self._model_digests, checked.device_ids, self._noise)
         return []
 
     def endorse_list(self, headers: Sequence[bytes], counts: EndorsementCounts) -> bytes:
@@ -149,7 +172,7 @@ class AttemptState:
                 # Devices reported under the stated count, and a rise would have made them refuse.
                 attempt, count = self.descriptor.attempt, self.key.endorsement_count
                 if not counts.increment_count(
-                    attempt, count, self._model_digests, checked.device_ids
+                    attempt, count, self._model_digests, checked.device_ids, self._noise
                 ):
                     raise create_violation("another list is endorsed for the same base version")
                 with self._lock:
@@ -166,6 +189,12 @@ class AttemptState:
                 mask = masks.expand_mask(self.descriptor, self._seeds[header])
                 self._update_sums(np.subtract, self._registrations[header].header, mask)
                 del self._seeds[header]
+            if self._noise_words:
+                words = self._sums.words.reshape(-1)
+                words -= self._noise_words.result().astype(words.dtype)
+                # Nothing bounds a device's tail, so no noise could hide it.
+                self._sums.tail[:] = 0
+                self._noise_words = None
             self._private_key, self._seeds = None, {}
         return self._sums
 
@@ -187,6 +216,7 @@ class AttemptState:
         envelopes.verify_device_signature(descriptor, header, content, device.public_key)
         _check_device_id(device.device_id, device_id)
         self._listed_devices.check_devices([device.device_id])
+        self._participants.check_devices([device.device_id])
         if device_id is not None and self._report_counts[device_id] >= MAX_REPORTS_PER_DEVICE:
             raise MaskingError(f"the device has made {MAX_REPORTS_PER_DEVICE} reports already")
         mask = masks.expand_mask(descriptor, content.seed)
@@ -227,11 +257,13 @@ class AttemptState:
         updates = [header.update for header in headers]
         if violation := self._config.policy.find_violation(updates):
             raise create_violation(violation)
-        return compute_endorsement_message(self.descriptor, updates, compute_header_digest(headers))
+        header_digest = compute_header_digest(headers)
+        return compute_endorsement_message(self.descriptor, updates, header_digest, self._noise)
 
 
-def estimate_memory(descriptor: Descriptor, report_count: int) -> int:
+def estimate_memory(descriptor: Descriptor, report_count: int, has_noise: bool = False) -> int:
     sum_size = masks.get_sums_size(descriptor)
+    sum_size += has_noise * _NOISE_WORD_SIZE * descriptor.slice_count * descriptor.value_count
     return sum_size + len(descriptor.plan) + report_count * _REGISTRATION_SIZE
 
 

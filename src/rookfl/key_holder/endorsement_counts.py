@@ -1,4 +1,4 @@
-"""A key holder's only durable state: its counts, each model's listed devices, and its past keys."""
+"""A key holder's only durable state: its counts, listed devices, budgets and past keys."""
 
 import contextlib
 import secrets
@@ -10,7 +10,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from rookfl.core.masking.descriptor import Attempt, MaskingError
+from rookfl.core.masking.descriptor import Attempt
+from rookfl.core.masking.noise_plans import NoisePlan
+from rookfl.key_holder import budget_ledger
+from rookfl.key_holder.budget_ledger import Participants, RepeatedDeviceError
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.hashing import hash_parts
 
@@ -51,10 +54,6 @@ class ListedDevices(NamedTuple):
                 )
 
 
-class RepeatedDeviceError(MaskingError):
-    """Neither the device nor the key holder is faulty."""
-
-
 class EndorsementCounts:
     """A count starts at a random number.
 
@@ -77,6 +76,7 @@ class EndorsementCounts:
                 "CREATE INDEX IF NOT EXISTS lists_by_model ON device_lists (model_digest)"
             )
             _migrate_weight_lists(database)
+            budget_ledger.create_tables(database)
             database.execute("CREATE TABLE IF NOT EXISTS file_ids (file_id TEXT)")
             file_id = _read_file_id(path)
             # A database of release 0.5.0 has no ID.
@@ -123,21 +123,43 @@ class EndorsementCounts:
         with self._open_transaction() as database:
             return _select_devices(database, model_digests)
 
+    def read_budget(self, job_id: str, noise: NoisePlan | None) -> tuple[int, Participants]:
+        """Return the last index of the series of `noise`, and the devices that its sum excludes."""
+        with self._open_transaction() as database:
+            last_index = budget_ledger.select_last_index(database, job_id, noise)
+            return last_index, budget_ledger.select_participants(database, job_id, noise)
+
+    def check_list(
+        self,
+        attempt: Attempt,
+        model_digests: Collection[str],
+        device_ids: Collection[str],
+        noise: NoisePlan | None,
+    ) -> None:
+        """Raise the `MaskingError` that `increment_count` would."""
+        with self._open_transaction() as database:
+            _select_devices(database, model_digests).check_devices(device_ids)
+            budget_ledger.check_sum(database, attempt.job_id, noise, device_ids)
+
     def increment_count(
         self,
         attempt: Attempt,
         expected_count: int,
         model_digests: Collection[str],
         device_ids: Collection[str],
+        noise: NoisePlan | None = None,
     ) -> bool:
         """Store the list. Return True after the fsync, or False if `expected_count` is outdated.
 
-        Raises `RepeatedDeviceError`.
+        Raises `MaskingError`.
         """
         with self._open_transaction() as database:
             if _select_count(database, attempt) != expected_count:
                 return False
             _select_devices(database, model_digests).check_devices(device_ids)
+            budget_ledger.check_sum(database, attempt.job_id, noise, device_ids)
+            if noise:
+                budget_ledger.insert_sum(database, attempt.job_id, noise, device_ids)
             for digest in model_digests:
                 _insert_tags(database, digest, _tag_devices(digest, device_ids))
             database.execute(

@@ -17,7 +17,9 @@ from rookfl.key_holder.attempt import (
     create_violation,
     estimate_memory,
 )
-from rookfl.key_holder.endorsement_counts import EndorsementCounts, RepeatedDeviceError
+from rookfl.key_holder.budget_ledger import RepeatedDeviceError
+from rookfl.key_holder.endorsement_counts import EndorsementCounts
+from rookfl.key_holder.noise_source import NoiseSource
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.config import KeyHolderConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -45,6 +47,7 @@ class KeyHolder:
         self.report_counts = Counter(accepted=0, refused=0)
         self._signing_key = signing_key
         self._counts = counts
+        self._noise_source = NoiseSource(config, signing_key)
         self._removed_enrollment_keys = counts.record_enrollment_keys(config.enrollment_keys)
         self._lock = threading.Lock()
         # Both describe the reports since the last accepted one.
@@ -108,6 +111,9 @@ class KeyHolder:
                 f"quorum is {quorum}; the key holder's min_update_count is "
                 f"{policy.min_update_count}"
             )
+        noise = request.noise
+        self._noise_source.check_plan(attempt.job_id, noise)
+        last_index, participants = self._counts.read_budget(attempt.job_id, noise)
         count = self._counts.read_count(attempt)
         # Devices verify only `base_digest`, so a `tensor_digest` never replaces it.
         digests = attempt.base_digest, request.tensor_digest or attempt.base_digest
@@ -115,12 +121,9 @@ class KeyHolder:
         with self._lock:
             unused = [k for k in self._unused_keys.values() if k.attempt.job_id == attempt.job_id]
             for item in unused:
-                if (item.attempt, item.key.endorsement_count, item.listed_devices) == (
-                    attempt,
-                    count,
-                    listed,
-                ):
-                    return messages.CreatedKey(item.key, policy, listed.device_count)
+                fields = item.attempt, item.key.endorsement_count, item.listed_devices, item.noise
+                if fields == (attempt, count, listed, noise):
+                    return messages.CreatedKey(item.key, policy, listed.device_count, last_index)
             if len(unused) >= _MAX_UNUSED_KEYS_PER_JOB:
                 del self._unused_keys[unused[0].key.encryption_key]
             elif len(self._unused_keys) >= _MAX_ATTEMPT_COUNT:
@@ -130,9 +133,9 @@ class KeyHolder:
             index = self.config.holder_index
             key = sign_attempt_key(self._signing_key, attempt, index, public_key, count)
             self._unused_keys[public_key] = UnusedKey(
-                attempt, key, private_key, time.monotonic(), listed
+                attempt, key, private_key, time.monotonic(), listed, participants, noise
             )
-        return messages.CreatedKey(key, policy, listed.device_count)
+        return messages.CreatedKey(key, policy, listed.device_count, last_index)
 
     def _register_reports(
         self, request: messages.RegisterReports
@@ -217,13 +220,16 @@ class KeyHolder:
             if state := self._attempts.get(encryption_key):
                 if state.descriptor.digest != descriptor.digest:
                     raise create_violation("the attempt's key belongs to another descriptor")
-                self._reserve_memory(descriptor, state.report_count + new_report_count, state)
+                report_count = state.report_count + new_report_count
+                size = estimate_memory(descriptor, report_count, state.has_pending_noise)
+                self._reserve_memory(size, state)
             elif unused := self._unused_keys.get(encryption_key):
                 # Devices check that the other keys are pinned, and bind their envelopes to them.
                 descriptor.verify_keys(None)
                 if unused.key not in descriptor.attempt_keys:
                     raise create_violation("the descriptor has changed the attempt's key")
-                self._reserve_memory(descriptor, new_report_count, None)
+                size = estimate_memory(descriptor, new_report_count, bool(unused.noise))
+                self._reserve_memory(size, None)
                 state = self._start_attempt(descriptor, unused)
             else:
                 message = "the key holder has restarted, or has erased the attempt's key"
@@ -232,7 +238,7 @@ class KeyHolder:
             return state
 
     def _start_attempt(self, descriptor: Descriptor, key: UnusedKey) -> AttemptState:
-        state = AttemptState(self.config, descriptor, key)
+        state = AttemptState(self.config, descriptor, key, self._noise_source)
         job_id = descriptor.attempt.job_id
         self._erase_unused_keys(
             lambda item: item.attempt.job_id == job_id and item.created_at <= key.created_at
@@ -242,16 +248,14 @@ class KeyHolder:
         self._attempts[key.key.encryption_key] = state
         return state
 
-    def _reserve_memory(
-        self, descriptor: Descriptor, report_count: int, state: AttemptState | None
-    ) -> None:
-        size, limit = estimate_memory(descriptor, report_count), self.config.max_memory_bytes
+    def _reserve_memory(self, size: int, state: AttemptState | None) -> None:
+        limit = self.config.max_memory_bytes
         if size > limit:
             raise create_violation(f"the attempt needs {size} bytes; max_memory_bytes is {limit}")
         others = [other for other in self._attempts.values() if other is not state]
         others.sort(key=lambda other: (not other.is_released, other.used_at), reverse=True)
         for count, other in enumerate(others, 2):
-            size += estimate_memory(other.descriptor, other.report_count)
+            size += estimate_memory(other.descriptor, other.report_count, other.has_pending_noise)
             if size > limit or count > _MAX_ATTEMPT_COUNT:
                 del self._attempts[other.key.encryption_key]
                 if not other.is_released:

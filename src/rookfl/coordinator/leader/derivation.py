@@ -263,7 +263,7 @@ class VersionDeriver:
             )
             schema = tensors.get_schema(base)
             reader: SumReader
-            if descriptor := derive_descriptor(job, round_id, planned.attempt_keys, plan, schema):
+            if descriptor := derive_descriptor(job, round_id, planned, plan, schema):
                 reader = MaskedSumReader(job.config, planned, descriptor, self._unmasker)
             else:
                 manifest = decode_manifest(blobs[parent.manifest_digest])

@@ -189,7 +189,7 @@ class RoundOpener:
         early_plan = await self._take_early_plan(job, round_)
         plan, device_classes, budget = early_plan or await self._plan_round(job, cohort, task)
         budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
-        attempt_keys, holder_policy, base_counts = await protocol.finish_setup(job)
+        attempt_keys, holder_policy, base_counts, noise = await protocol.finish_setup(job)
         timer.end_step("plan")
         if self._find_domain_shortage(job):
             return
@@ -218,7 +218,13 @@ class RoundOpener:
         puts = {
             records.format_shard_fence_key(job.job_id): round_.round_id,
             records.format_plan_key(job.job_id, round_.round_id): PlannedRound(
-                unstored_cohort, plan, device_classes, shard_indices, attempt_keys, holder_policy
+                unstored_cohort,
+                plan,
+                device_classes,
+                shard_indices,
+                attempt_keys,
+                holder_policy,
+                noise,
             ),
             **{format_head_key(head): head for head in start_round(job)[1]},
         }

@@ -11,12 +11,13 @@ from async_lru import alru_cache
 from msgspec import UNSET, UnsetType
 
 from rookfl.core.masking.descriptor import Attempt, AttemptKey
+from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.records.rounds import Round
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, PlannedRound
-from rookfl.core.rounds.secure_rounds import find_slice_shortage, select_attempt_keys
+from rookfl.core.rounds.secure_rounds import find_slice_shortage, plan_noise, select_attempt_keys
 from rookfl.node.key_holders.client import AttemptKeys, AttemptLostError, KeyHolderClient
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_planned_round
@@ -31,6 +32,7 @@ class SumSetup(NamedTuple):
     attempt_keys: tuple[AttemptKey, ...] = ()
     holder_policy: HolderPolicy | None = None
     base_counts: BaseCounts | UnsetType = UNSET
+    noise: NoisePlan | None = None
 
 
 class SumProtocol(ABC):
@@ -113,7 +115,8 @@ class MaskedSum(SumProtocol):
             if request:
                 request.task.cancel()
             digest = job.latest.tensor_digest or ""
-            task = start_task(self._key_holders.create_attempt_keys(attempt, quorum, digest))
+            noise = plan_noise(job)
+            task = start_task(self._key_holders.create_attempt_keys(attempt, quorum, digest, noise))
             self._key_request = _KeyRequest(attempt, quorum, now + self._view.timeout_seconds, task)
 
     async def finish_setup(self, job: Job) -> SumSetup:
@@ -122,7 +125,7 @@ class MaskedSum(SumProtocol):
         assert request
         assert settings
         try:
-            keys, policy, listed_counts = await request.task
+            keys, policy, listed_counts, noise = await request.task
         except UnavailableError as error:
             raise JobBlockedError(f"no secure round can open: {error.message}") from error
         slice_count = settings.get_slice_count(job.config.quorum, job.is_private)
@@ -133,7 +136,7 @@ class MaskedSum(SumProtocol):
                 f"quorum is {job.config.quorum}; raise it, or lower secure_aggregation.slice_count"
             )
         attempt_keys, base_counts = select_attempt_keys(job, keys, listed_counts)
-        return SumSetup(attempt_keys, policy, base_counts)
+        return SumSetup(attempt_keys, policy, base_counts, noise)
 
     async def find_shortage(self, snapshot: Snapshot, job: Job, active: Round) -> str | None:
         planned = await self._load_plan(active.round_id)

@@ -50,7 +50,7 @@ class RoundUnmasker:
             raise UnavailableError(reason)
         fence = await self._wait_for_seal(heads)
         try:
-            signatures = await self._key_holders.endorse_list(descriptor, reports)
+            signatures = await self._key_holders.endorse_list(descriptor, reports, planned.noise)
         except UnavailableError as error:
             # A blocked job's reason would otherwise be the detail, which names no key holder.
             error.detail = None
@@ -63,7 +63,7 @@ class RoundUnmasker:
             sums_task.cancel()
         # The sums are stored, so their unused bits must not depend on which holders answered.
         mask_sums = MaskSums(np.bitwise_and(words, 2**descriptor.bits - 1), tails)
-        return Unmasking(descriptor, header_digest, stored_signatures, mask_sums)
+        return Unmasking(descriptor, header_digest, stored_signatures, mask_sums, planned.noise)
 
     def _erase_ended_round(self, job_id: str, before: Job | None, job: Job | None) -> None:
         """Every coordinator asks, because a job can be stopped while it has no leader."""

@@ -6,6 +6,7 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from rookfl.core.aggregation.secure_noise import NoiseFilter
@@ -14,7 +15,9 @@ from rookfl.core.aggregation.secure_statistics import is_tail_possible
 from rookfl.core.config import JobConfig
 from rookfl.core.masking import endorsements
 from rookfl.core.masking.descriptor import Attempt, Descriptor, MaskingError
+from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import sum_weights_by_slice
+from rookfl.core.privacy.holder_noise import compute_total_multiplier
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
 from rookfl.core.records.secure import UNDECODABLE_SUM_REASON, SecureRecord
 from rookfl.core.secure.encoding import compute_max_body_norm
@@ -42,6 +45,8 @@ from rookfl.tensors import IntVector, Tensors, get_schema
 _NORM_TOLERANCE = 1.001
 # With a smaller mean word of `SecurePlan.max_summed_norm`, the histogram is more precise.
 _MIN_NORM_WORD = 8
+# The RMS of 64 words of noise exceeds this many standard deviations with a probability of 1e-24.
+_MAX_NOISE_RMS = 2.0
 
 
 class Unmasking(NamedTuple):
@@ -51,6 +56,7 @@ class Unmasking(NamedTuple):
     header_digest: bytes
     signatures: Mapping[int, bytes]
     mask_sums: MaskSums
+    noise: NoisePlan | None = None
 
 
 class DecodedSum(NamedTuple):
@@ -86,7 +92,9 @@ def check_endorsements(
         raise MaskingError(f"the descriptor is for {descriptor.attempt}; expected {attempt}")
     descriptor.verify_keys(None)
     updates = list_updates(descriptor, entries)
-    message = endorsements.compute_endorsement_message(descriptor, updates, endorsed.header_digest)
+    message = endorsements.compute_endorsement_message(
+        descriptor, updates, endorsed.header_digest, endorsed.noise or None
+    )
     endorsements.verify_endorsements(descriptor, message, endorsed.signatures)
 
 
@@ -105,18 +113,24 @@ def decode_sum(
     `check_deviations` replaces `check_bounds`, and gets the RMS of each slice's sum.
     """
     schema = get_schema(model)
-    descriptor, parameters = unmasking.descriptor, create_encoding_parameters(config, plan, schema)
+    descriptor, noise = unmasking.descriptor, unmasking.noise
+    parameters = create_encoding_parameters(config, plan, schema, noise)
     if descriptor != create_descriptor(parameters, descriptor.attempt, descriptor.attempt_keys):
         raise MaskingError("the descriptor does not follow from the round's plan")
     if masked_total.size != (length := get_sum_length(descriptor)):
         raise MaskingError(f"the masked sum has {masked_total.size} values; expected {length}")
     bodies, tail = remove_masks(descriptor, masked_total, unmasking.mask_sums)
+    tail_count = 0 if noise else len(entries)
+    if noise:
+        # Its masks are not released, because it would have no noise.
+        tail[:] = 0
+        check_deviations = partial(_check_noised_bounds, parameters, noise, len(entries))
     tail, norm_words = np.split(tail, [tail.size - bool(parameters.max_summed_norm)])
     norm_word = int(norm_words.sum())
     tail, limbs = np.split(tail, [count_tail_words(len(config.metrics))])
     totals = split_tail(tail.tolist(), config.metrics)
     deviations = [_compute_deviation(body) for body in bodies]
-    if not (is_tail_possible(totals, len(entries)) and 0 <= norm_word <= len(entries) * NORM_UNIT):
+    if not (is_tail_possible(totals, tail_count) and 0 <= norm_word <= tail_count * NORM_UNIT):
         raise MaskingError(f"{UNDECODABLE_SUM_REASON}: a device has sent invalid statistics")
     (check_deviations or partial(check_bounds, plan, entries))(deviations)
     total, factors = np.zeros(parameters.parameter_count), _compute_factors(parameters, entries)
@@ -147,6 +161,7 @@ def decode_sum(
             max(deviations),
             listed_tail,
             compute_density_scale(plan, get_schema(model)),
+            noise or UNSET,
         ),
         decode_limbs(limbs) * parameters.max_weight,
         _decode_mean_norm(parameters, norm_word, totals),
@@ -180,6 +195,18 @@ def check_bounds(
                 f"{UNDECODABLE_SUM_REASON}: slice {index} exceeds the sum of its clipped updates, "
                 "so a device has sent invalid values"
             )
+
+
+def _check_noised_bounds(
+    parameters: EncodingParameters, noise: NoisePlan, update_count: int, deviations: Sequence[float]
+) -> None:
+    noise_count = _MAX_NOISE_RMS * compute_total_multiplier(noise.series)
+    count = update_count / math.sqrt(parameters.body_length) + noise_count
+    if max(deviations) > count * compute_max_body_norm(parameters):
+        raise MaskingError(
+            f"{UNDECODABLE_SUM_REASON}: it exceeds the clipped updates and the noise, so a device "
+            "or a key holder has sent invalid values"
+        )
 
 
 def _compute_deviation(words: IntVector) -> float:

@@ -14,12 +14,9 @@ from rookfl.core.aggregation.outliers import digest_training
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.core.records.secure import SecurePlan, SecureState
-from rookfl.core.secure.encoding import MAX_WORD_RMS
+from rookfl.core.secure.parameters import MAX_WORD_RMS, PLANNED_SPAN
 from rookfl.core.settings.secure import MAX_BIT_COUNT, MIN_BIT_COUNT
 
-# A span is the modulus over the RMS of a slice's sum. This one is for equal updates from all
-# invited devices, with which a word wraps around with a probability below 1e-21.
-PLANNED_SPAN = 20.0
 # The least span of a slice's listed weights, which can exceed the planned ones.
 MIN_SPAN = 16.0
 # The largest rounding error of the mean, over the clip norm, for words of `MIN_BIT_COUNT` bits.

@@ -14,7 +14,6 @@ from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.outliers import digest_training
 from rookfl.core.aggregation.secure_scales import (
     MIN_SPAN,
-    PLANNED_SPAN,
     bound_slice_norm,
     estimate_rounding_error,
     plan_bounded_encoding,
@@ -25,6 +24,7 @@ from rookfl.core.legacy.rules import get_rules
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import Relaxation
 from rookfl.core.records.secure import SecurePlan, SecureRecord, SecureState
+from rookfl.core.secure.parameters import PLANNED_SPAN
 from rookfl.core.secure.tail import NORM_BINS
 
 # The largest predicted rounding error of a sum, over its norm, that keeps a fixed clip norm.

@@ -10,6 +10,7 @@ from rookfl.core.masking.descriptor import (
     MaskingError,
     verify_signature,
 )
+from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.system.serialization.hashing import hash_parts
 
 _LISTED_FORMAT = struct.Struct("<16sHQ")
@@ -54,11 +55,15 @@ def compute_header_digest(headers: Iterable[ReportHeader]) -> bytes:
 
 
 def compute_endorsement_message(
-    descriptor: Descriptor, updates: Iterable[ListedUpdate], header_digest: bytes
+    descriptor: Descriptor,
+    updates: Iterable[ListedUpdate],
+    header_digest: bytes,
+    noise: NoisePlan | None = None,
 ) -> bytes:
     """Return what a key holder signs. The order of `updates` does not matter."""
     listed = b"".join(sorted(update.encode() for update in updates))
-    return hash_parts("endorsement", descriptor.digest, listed, header_digest)
+    noise_digests = [noise.compute_digest()] if noise else []
+    return hash_parts("endorsement", descriptor.digest, listed, header_digest, *noise_digests)
 
 
 def verify_endorsements(

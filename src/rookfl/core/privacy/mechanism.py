@@ -10,15 +10,17 @@ from msgspec import structs
 
 from rookfl import tensors
 from rookfl.core.config import JobConfig
+from rookfl.core.masking.noise_plans import TRAINING_SERIES, NoisePlan
 from rookfl.core.optimizer_interface import Vector
 from rookfl.core.optimizers import dispatch
-from rookfl.core.privacy.accounting import charge_rounds
+from rookfl.core.privacy.accounting import charge_rounds, create_noise_budget
 from rookfl.core.privacy.correlation import MAX_ROUNDING_ERROR, PERSISTENT_FRACTION, correlate_noise
+from rookfl.core.privacy.holder_noise import compute_independent_multiplier
 from rookfl.core.privacy.noise import sample_discrete_gaussian
 from rookfl.core.privacy.participation import RecentParticipants
 from rookfl.core.privacy.plan import compute_max_contribution, get_max_weight
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
-from rookfl.core.settings.privacy import PrivacyAccount
+from rookfl.core.settings.privacy import PrivacyAccount, PrivacyConfig
 from rookfl.tensors import IntVector
 
 STATE_TENSOR_NAMES = ("noise", "tags", "counts")
@@ -77,6 +79,21 @@ def compute_standard_deviation(
     return math.ceil(noise_multiplier * bound)
 
 
+def count_charged_rounds(
+    config: PrivacyConfig, account: PrivacyAccount, holder_noise: NoisePlan | None
+) -> int:
+    """Key holders may have released sums that were never published, and those count too."""
+    if account.has_holder_noise != bool(holder_noise):
+        raise PrivacyViolationError("the sum's noise is not from the job's source of noise")
+    if holder_noise is None:
+        return 1
+    expected = create_noise_budget(config, account), TRAINING_SERIES
+    count = holder_noise.index - account.spent_round_count
+    if (holder_noise.budget, holder_noise.series_name) != expected or count < 1:
+        raise PrivacyViolationError("the key holders' noise does not follow the privacy account")
+    return count
+
+
 def release_sum(
     config: JobConfig,
     account: PrivacyAccount,
@@ -87,10 +104,12 @@ def release_sum(
     entries: Collection[UpdateEntry],
     noise_key: bytes,
     slice_count: int = 1,
+    holder_noise: NoisePlan | None = None,
 ) -> Release:
-    """Add noise to `total` and charge one round. Raises `PrivacyViolationError`.
+    """Add noise to `total` and charge the round. Raises `PrivacyViolationError`.
 
-    Each value of `total` has the devices of one of `slice_count` slices.
+    Each value of `total` has the devices of one of `slice_count` slices. With `holder_noise`, it
+    has its noise already.
     """
     assert config.privacy is not None
     if account.spent_round_count >= config.privacy.round_count:
@@ -102,12 +121,18 @@ def release_sum(
         )
     participants = state.participants.add_round(pseudonyms, config.privacy.separation)
 
-    deviation = compute_standard_deviation(config, account.noise_multiplier, total.size)
-    independent = sample_discrete_gaussian(noise_key, deviation, total.size)
-    noise, buffer = correlate_noise(independent, state.noise_buffer)
+    charged_count = count_charged_rounds(config.privacy, account, holder_noise)
+    multiplier, buffer = account.noise_multiplier, state.noise_buffer
+    if holder_noise:
+        multiplier = compute_independent_multiplier(holder_noise.series)
+    deviation = compute_standard_deviation(config, multiplier, total.size)
+    if not holder_noise:
+        independent = sample_discrete_gaussian(noise_key, deviation, total.size)
+        noise, buffer = correlate_noise(independent, buffer)
+        total = total + noise
     # The realized weight depends on example counts, and the scale of the noise would reveal it.
     denominator = config.quorum * get_max_weight(config) * plan.unit_scale / slice_count
-    relative_deviation = PERSISTENT_FRACTION * account.noise_multiplier / config.quorum
+    relative_deviation = PERSISTENT_FRACTION * multiplier / config.quorum
     noise_power = total.size * relative_deviation * relative_deviation
     # Slices multiply the sampling variance by `slice_count`, and `noise_power` by its square.
     count = dispatch.compute_effective_update_count([1] * config.quorum, slice_count * noise_power)
@@ -115,10 +140,11 @@ def release_sum(
     arrays = buffer, participants.tags, participants.counts
     content = tensors.encode_tensors(dict(zip(STATE_TENSOR_NAMES, arrays, strict=True)))
     digest = tensors.compute_digest(content)
+    account = charge_rounds(config.privacy, account, charged_count)
     return Release(
-        mean_delta=(total + noise) / denominator,
+        mean_delta=total / denominator,
         effective_update_count=count / slice_count,
         noise_deviation=deviation / denominator,
-        account=structs.replace(charge_rounds(config.privacy, account, 1), state_digest=digest),
+        account=structs.replace(account, state_digest=digest),
         blobs={digest: content},
     )

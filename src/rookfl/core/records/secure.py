@@ -3,6 +3,7 @@
 from msgspec import UNSET, Struct, UnsetType
 
 from rookfl.core.masking.descriptor import Descriptor
+from rookfl.core.masking.noise_plans import NoisePlan
 
 # Starts the `abandon_reason` of an attempt whose retry assumes nothing of the updates' norms.
 UNDECODABLE_SUM_REASON = "the unmasked sum is not usable"
@@ -68,3 +69,5 @@ class SecureRecord(Struct, frozen=True):
     tail: list[int]
     # The result of `compute_density_scale`.
     density_scale: float | UnsetType = UNSET
+    # What the key holders have added. They then release no tail, so `tail` has zeros.
+    noise: NoisePlan | UnsetType = UNSET

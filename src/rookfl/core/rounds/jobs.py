@@ -10,6 +10,7 @@ from rookfl.core.config import FORMAT_VERSION, MAX_COHORT_SIZE, JobConfig
 from rookfl.core.devices.selection import Cohort, compute_pseudonym
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Pacing
 from rookfl.core.masking.descriptor import Attempt, AttemptKey
+from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import HolderPolicy, SliceTotals
 from rookfl.core.numbering import VersionGaps, VersionNumbering
 from rookfl.core.records.guard import GuardState
@@ -312,6 +313,7 @@ class PlannedRound(Struct, frozen=True, omit_defaults=True):
     # In a secure job. Every node derives the round's descriptor from the keys and `plan`.
     attempt_keys: tuple[AttemptKey, ...] = ()
     holder_policy: HolderPolicy | None = None
+    noise: NoisePlan | None = None
 
 
 class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):

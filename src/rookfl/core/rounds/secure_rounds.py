@@ -7,7 +7,9 @@ from msgspec import UNSET
 
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
+from rookfl.core.masking.noise_plans import TRAINING_SERIES, NoisePlan
 from rookfl.core.masking.policy import SliceTotals
+from rookfl.core.privacy.accounting import create_noise_budget
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.rounds import Progress, Round
 from rookfl.core.records.secure import BaseCounts
@@ -17,13 +19,22 @@ from rookfl.tensors import Schema
 
 
 def derive_descriptor(
-    job: Job, round_id: int, attempt_keys: Sequence[AttemptKey], plan: RoundPlan, schema: Schema
+    job: Job, round_id: int, planned: PlannedRound, plan: RoundPlan, schema: Schema
 ) -> Descriptor | None:
     """Return None for a plain job. `plan` has its tensor rules, and `schema` is the base's."""
     if not job.is_secure:
         return None
-    parameters = create_encoding_parameters(job.config, plan, schema)
-    return create_descriptor(parameters, job.create_attempt(round_id), attempt_keys)
+    parameters = create_encoding_parameters(job.config, plan, schema, planned.noise)
+    return create_descriptor(parameters, job.create_attempt(round_id), planned.attempt_keys)
+
+
+def plan_noise(job: Job) -> NoisePlan | None:
+    """Return the key holders' noise for the next round, with the lowest index that it may have."""
+    config, account = job.config.privacy, job.latest.privacy
+    if not (config and account and account.has_holder_noise):
+        return None
+    budget = create_noise_budget(config, account)
+    return NoisePlan(budget, TRAINING_SERIES, account.spent_round_count + 1)
 
 
 def select_attempt_keys(

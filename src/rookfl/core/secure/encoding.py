@@ -11,7 +11,7 @@ from rookfl.core import outlier_verdicts
 from rookfl.core.masking.descriptor import Descriptor, MaskingError
 from rookfl.core.outlier_verdicts import Measurement
 from rookfl.core.records.outliers import OutlierCause
-from rookfl.core.secure.parameters import EncodingParameters, decode_parameters
+from rookfl.core.secure.parameters import MAX_WORD_RMS, EncodingParameters, decode_parameters
 from rookfl.core.secure.rotation import rotate_values
 from rookfl.core.secure.slices import iterate_spans
 from rookfl.core.secure.tail import MAX_METRIC_FACTOR, NORM_UNIT, create_tail, encode_limbs
@@ -32,8 +32,6 @@ _BATCH_LENGTH = 2**16
 _MIN_FLOAT32_SQUARE, _MAX_FLOAT32_SQUARE = 1e-20, 1e30
 # Covers the floating-point error of the norm and of the rotation.
 _NORM_TOLERANCE = 1 + 2**-12
-# The low bits of larger float32 values are 0, so a sum would show the device with the least weight.
-MAX_WORD_RMS = 2**22
 # A delta is a multiple of its base value's precision. Without noise of that size, servers could
 # choose weights with which the low bits of an exact sum are those of one device.
 _DITHER_FRACTION = 2.0**-23

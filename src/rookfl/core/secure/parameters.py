@@ -14,7 +14,9 @@ from rookfl.core.masking.descriptor import (
     Descriptor,
     MaskingError,
 )
+from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.outlier_verdicts import can_hide_noise
+from rookfl.core.privacy.holder_noise import compute_total_multiplier
 from rookfl.core.records.manifest import ExactValues, RoundPlan
 from rookfl.core.records.outliers import OutlierRule
 from rookfl.core.secure.rotation import get_window_length
@@ -26,7 +28,18 @@ from rookfl.tensors.control_variates import is_control
 
 PositiveFloat = Annotated[float, Meta(gt=0)]
 
+# The low bits of larger float32 values are 0, so a sum would show the device with the least weight.
+MAX_WORD_RMS = 2**22
+# A span is the modulus over the RMS of a slice's sum. This one is for equal updates from all
+# invited devices, with which a word wraps around with a probability below 1e-21.
+PLANNED_SPAN = 20.0
+
 _TAIL_WORD_SIZE = 8
+_NOISED_BIT_COUNTS = (16, 20, 24, 32)
+# Rounding lengthens words of this RMS, and with them the noise, by at most 1.6%.
+_MIN_NOISED_RMS = 4.0
+# Of the noise to the sum's rounding error, which then adds 1.6% of the variance.
+_MIN_NOISE_RATIO = 8.0
 
 
 class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -93,7 +106,7 @@ def compute_density_scale(plan: RoundPlan, schema: Schema) -> float | UnsetType:
 
 
 def create_encoding_parameters(
-    config: JobConfig, plan: RoundPlan, schema: Schema
+    config: JobConfig, plan: RoundPlan, schema: Schema, noise: NoisePlan | None = None
 ) -> EncodingParameters:
     """`plan` must have its tensor rules, and `schema` is that of the base model."""
     assert plan.secure
@@ -106,7 +119,7 @@ def create_encoding_parameters(
     if rule and rule.limits and (density_scale := compute_density_scale(plan, schema)):
         limits = structs.replace(rule.limits, max_density=density_scale * rule.limits.max_density)
         rule = structs.replace(rule, limits=limits)
-    return EncodingParameters(
+    parameters = EncodingParameters(
         segments=tuple(segments),
         slice_count=plan.secure.slice_count,
         bit_count=plan.secure.bit_count,
@@ -127,6 +140,28 @@ def create_encoding_parameters(
         has_metric_factors=bool(plan.secure.metric_factors) or UNSET,
         has_trained_density=_has_trained_density(plan, schema) or UNSET,
     )
+    if noise is None:
+        return parameters
+    return _fit_noise(parameters, sum(plan.cell_counts.values()), noise)
+
+
+def _fit_noise(
+    parameters: EncodingParameters, invited_count: int, noise: NoisePlan
+) -> EncodingParameters:
+    """Return the narrowest words that hold the sum and its noise, and round far below the noise.
+
+    The rotation is the same in every round, or later noise would not cancel earlier noise.
+    """
+    root_length = math.sqrt(get_window_length(parameters.body_length))
+    noise_ratio = compute_total_multiplier(noise.series) * root_length
+    for bit_count in _NOISED_BIT_COUNTS:
+        # Of the words of one device with the largest weight.
+        rms = (1 << bit_count) / (PLANNED_SPAN * (invited_count + noise_ratio))
+        rounding_error = math.sqrt(invited_count) / 2
+        if rms >= _MIN_NOISED_RMS and rms * noise_ratio >= _MIN_NOISE_RATIO * rounding_error:
+            break
+    scale = min(rms, MAX_WORD_RMS) * root_length / (parameters.max_weight * parameters.clip_norm)
+    return structs.replace(parameters, bit_count=bit_count, scale=scale, rotation_seed=0)
 
 
 def create_descriptor(

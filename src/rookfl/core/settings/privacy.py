@@ -3,7 +3,7 @@
 import math
 from typing import Annotated
 
-from msgspec import Meta, Struct, structs
+from msgspec import UNSET, Meta, Struct, UnsetType, structs
 
 from rookfl.core.settings.base import DERIVED, Settings
 from rookfl.core.settings.optimizer import WhitenedConfig
@@ -30,6 +30,10 @@ class PrivacyConfig(Settings, frozen=True):
         """`min_separation`, which defaults to one contribution per device in the whole job."""
         return min(self.min_separation or self.round_count, self.round_count)
 
+    @property
+    def max_participation_count(self) -> int:
+        return math.ceil(self.round_count / self.separation)
+
 
 class PrivacyAccount(Struct, frozen=True):
     """What the versions up to and including one have spent."""
@@ -40,6 +44,12 @@ class PrivacyAccount(Struct, frozen=True):
     spent_epsilon: float = 0.0
     # The blob with the earlier noise and the recent participants. Version 0 has none.
     state_digest: str | None = None
+    # Like `noise_multiplier`, for evaluations. Only a job whose key holders add the noise has it.
+    evaluation_multiplier: float | UnsetType = UNSET
+
+    @property
+    def has_holder_noise(self) -> bool:
+        return self.evaluation_multiplier is not UNSET
 
 
 def resolve_whitened_config(

@@ -11,7 +11,7 @@ from rookfl.core.aggregation.secure_statistics import is_tail_possible, summariz
 from rookfl.core.legacy.selection import Arithmetic, select_arithmetic
 from rookfl.core.masking.descriptor import Attempt, MaskingError
 from rookfl.core.outlier_verdicts import find_outlier_cause
-from rookfl.core.privacy import accounting, rules
+from rookfl.core.privacy import accounting, mechanism, rules
 from rookfl.core.records.manifest import Manifest, RoundPlan, VersionRecord, decode_manifest
 from rookfl.core.records.outliers import Relaxation
 from rookfl.core.secure.sums import MaskSums
@@ -51,7 +51,12 @@ def verify_version(
     """
     try:
         return _verify_version(record, parent, blobs, restored)
-    except (VerificationError, InvalidRoundError, MaskingError) as error:
+    except (
+        VerificationError,
+        InvalidRoundError,
+        MaskingError,
+        mechanism.PrivacyViolationError,
+    ) as error:
         raise VerificationError(f"version {record.version}: {error}") from error
 
 
@@ -132,7 +137,11 @@ def _verify_version(
         if secure := manifest.secure:
             mask_sums = MaskSums(*(stored[name] for name in MASK_TENSOR_NAMES))
             unmasking = Unmasking(
-                secure.descriptor, secure.header_digest, secure.signatures, mask_sums
+                secure.descriptor,
+                secure.header_digest,
+                secure.signatures,
+                mask_sums,
+                secure.noise or None,
             )
         publication = arithmetic.derive_version(
             parent,
@@ -173,9 +182,12 @@ def _verify_account(manifest: Manifest, parent: Manifest, is_restore: bool) -> N
     elif manifest.rollback_version is not None:
         expected = parent.privacy
     else:
-        expected = accounting.charge_rounds(config, parent.privacy, 1)
+        noise = (manifest.secure.noise or None) if manifest.secure else None
+        count = mechanism.count_charged_rounds(config, parent.privacy, noise)
+        expected = accounting.charge_rounds(config, parent.privacy, count)
     _require(
         account.noise_multiplier == expected.noise_multiplier
+        and account.evaluation_multiplier == expected.evaluation_multiplier
         and account.spent_round_count == expected.spent_round_count
         and (manifest.plan is not None or account.state_digest == expected.state_digest)
         # Another release of the accounting library may differ in the last digits.
@@ -196,9 +208,10 @@ def _verify_secure_record(manifest: Manifest, parent: VersionRecord) -> None:
         return
     attempt = Attempt(manifest.job_id, manifest.round_id, parent.version, parent.model_digest)
     check_endorsements(attempt, manifest.updates, secure)
+    tail_count = 0 if secure.noise else len(manifest.updates)
     _require(
         len(secure.tail) == count_tail_words(len(config.metrics))
-        and is_tail_possible(split_tail(secure.tail, config.metrics), len(manifest.updates))
+        and is_tail_possible(split_tail(secure.tail, config.metrics), tail_count)
         and manifest.evaluation == summarize_masked_metrics(config, plan, secure),
         "the metrics do not follow from the unmasked statistics",
     )

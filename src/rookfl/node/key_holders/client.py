@@ -18,6 +18,7 @@ from typing import NamedTuple, TypeVar
 
 import aiohttp
 import numpy as np
+from msgspec import structs
 from msgspec.msgpack import Decoder
 
 from rookfl.core.masking.descriptor import (
@@ -37,6 +38,7 @@ from rookfl.core.masking.endorsements import (
     compute_endorsement_message,
     compute_header_digest,
 )
+from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import HolderPolicy, combine_policies
 from rookfl.node.config import AggregatorConfig, NodeConfig
 from rookfl.node.key_holders import messages
@@ -84,6 +86,7 @@ class AttemptKeys(NamedTuple):
     policy: HolderPolicy
     # By holder index: `CreatedKey.listed_device_count`.
     listed_device_counts: dict[int, int]
+    noise: NoisePlan | None = None
 
 
 class AttemptLostError(UnavailableError):
@@ -108,15 +111,21 @@ class KeyHolderClient:
         return bool(self._addresses)
 
     async def create_attempt_keys(
-        self, attempt: Attempt, quorum: int, tensor_digest: str = ""
+        self, attempt: Attempt, quorum: int, tensor_digest: str = "", noise: NoisePlan | None = None
     ) -> AttemptKeys:
-        """Earlier attempts continue until a report is registered with these keys."""
+        """Earlier attempts continue until a report is registered with these keys.
+
+        The result has `noise` with the first index, from its own on, that no holder has used.
+        """
 
         async def create_key(index: int) -> messages.CreatedKey:
-            request = messages.CreateAttemptKey(attempt, quorum, tensor_digest)
+            request = messages.CreateAttemptKey(attempt, quorum, tensor_digest, noise)
             reply = await self.connections[index].send_request(request, _KEY_DECODER)
             self._check_identity(index, reply.key.holder_index, reply.key.signing_key)
             verify_attempt_key(attempt, reply.key)
+            if noise and reply.last_noise_index is None:
+                name = self.connections[index].address.name
+                raise RefusalError(ErrorCode.FORBIDDEN, f"{name} cannot add noise; upgrade it")
             return reply
 
         def get_extra_seconds(index: int) -> float:
@@ -126,10 +135,19 @@ class KeyHolderClient:
         replies = await _call_quorum(create_key, range(HOLDER_COUNT), get_extra_seconds)
         for index, connection in enumerate(self.connections):
             connection.is_responsive = index in replies
+        last_index = max(reply.last_noise_index or 0 for reply in replies.values())
+        if noise and last_index >= noise.series.sum_count:
+            raise UnavailableError(
+                f"the key holders have used all {last_index} {noise.series_name} sums of the "
+                f"privacy budget of job ID {attempt.job_id!r}"
+            )
+        if noise and last_index >= noise.index:
+            noise = structs.replace(noise, index=last_index + 1)
+            return await self.create_attempt_keys(attempt, quorum, tensor_digest, noise)
         keys = tuple(reply.key for reply in replies.values())
         policy = combine_policies(reply.policy for reply in replies.values())
         counts = {index: reply.listed_device_count for index, reply in replies.items()}
-        return AttemptKeys(keys, policy, counts)
+        return AttemptKeys(keys, policy, counts, noise)
 
     async def register_report(
         self,
@@ -191,12 +209,14 @@ class KeyHolderClient:
         self,
         descriptor: Descriptor,
         reports: Collection[tuple[ReportHeader, Mapping[int, bytes]]],
+        noise: NoisePlan | None = None,
     ) -> dict[int, bytes]:
         """Return signatures by holder index. Each report is its header and its envelopes."""
         headers = [header for header, _ in reports]
         encoded_headers = [header.encode() for header in headers]
         updates = [header.update for header in headers]
-        message = compute_endorsement_message(descriptor, updates, compute_header_digest(headers))
+        header_digest = compute_header_digest(headers)
+        message = compute_endorsement_message(descriptor, updates, header_digest, noise)
         signing_keys = {key.holder_index: key.signing_key for key in descriptor.attempt_keys}
         seconds = get_registration_timeout(descriptor, len(reports))
         extra_seconds = dict.fromkeys(descriptor.holder_indices, _FOURTH_CHECK_SECONDS)

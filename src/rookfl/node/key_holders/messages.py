@@ -9,6 +9,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from rookfl.core.masking.descriptor import Attempt, AttemptKey, Descriptor, Signature
+from rookfl.core.masking.noise_plans import MAX_SUM_COUNT, NoisePlan
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.node.config import PublicKeyText
 
@@ -30,6 +31,8 @@ class CreateAttemptKey(Struct, frozen=True, tag=True):
     quorum: int
     # Of the base without controls and metadata. Bases that share it count as one model.
     tensor_digest: Annotated[str, Meta(max_length=64)] = ""
+    # The holder endorses and releases the attempt's sum only with this noise.
+    noise: NoisePlan | None = None
 
 
 class CreatedKey(Struct, frozen=True):
@@ -37,6 +40,8 @@ class CreatedKey(Struct, frozen=True):
     policy: HolderPolicy
     # The devices in the model's earlier lists, whose reports the holder refuses.
     listed_device_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
+    # Of the series of `noise`. The key is unusable unless `noise` has a larger index.
+    last_noise_index: Annotated[int, Meta(ge=0, le=MAX_SUM_COUNT)] | None = None
 
 
 class RegisterReports(Struct, frozen=True, tag=True):
@@ -79,7 +84,10 @@ class ReleaseSums(Struct, frozen=True, tag=True):
 
 
 class ReleasedSums(Struct, frozen=True):
-    """The sums of one seed's masks over the endorsed list, one slice after another."""
+    """The sums of one seed's masks over the endorsed list, one slice after another.
+
+    With noise, `words` are those sums minus the noise, and `tail` has zeros.
+    """
 
     tail: memoryview
     words: memoryview

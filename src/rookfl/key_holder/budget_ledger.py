@@ -1,0 +1,110 @@
+"""Each job's noise budget, and the devices of its noised sums (journal/holder-noise.md).
+
+The functions run inside a transaction of `EndorsementCounts`. Any two quorums share an honest
+holder, so each rule that holds here holds for all released sums.
+"""
+
+import sqlite3
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rookfl.core.masking.descriptor import MaskingError
+from rookfl.core.masking.noise_plans import NoisePlan
+from rookfl.system.serialization.hashing import hash_parts
+
+_TAG_DTYPE = np.dtype("<u8")
+
+
+class RepeatedDeviceError(MaskingError):
+    """Neither the device nor the key holder is faulty."""
+
+
+@dataclass(frozen=True, eq=False)
+class Participants:
+    """The devices that the participation limit excludes from one sum."""
+
+    job_id: str
+    sorted_tags: NDArray[np.uint64]
+
+    def check_devices(self, device_ids: Collection[str]) -> None:
+        tags, known = _tag_devices(self.job_id, device_ids), self.sorted_tags
+        if (known.searchsorted(tags) < known.searchsorted(tags, "right")).any():
+            raise RepeatedDeviceError("the device has reached the job's participation limit")
+
+
+def create_tables(database: sqlite3.Connection) -> None:
+    database.execute("CREATE TABLE IF NOT EXISTS budgets (job_id TEXT PRIMARY KEY, budget BLOB)")
+    database.execute(
+        "CREATE TABLE IF NOT EXISTS noised_lists (job_id TEXT, series_name TEXT, "
+        "sum_index INTEGER, tags BLOB, PRIMARY KEY (job_id, series_name, sum_index))"
+    )
+
+
+def select_last_index(database: sqlite3.Connection, job_id: str, noise: NoisePlan | None) -> int:
+    """Return the last used index of the series of `noise`, or 0.
+
+    Raises `MaskingError` unless `noise` has the budget of the job's earlier sums.
+    """
+    row = database.execute("SELECT budget FROM budgets WHERE job_id = ?", (job_id,)).fetchone()
+    if row and row[0] != (noise and noise.budget.encode()):
+        raise MaskingError(
+            f"job ID {job_id!r} has sums with another privacy budget, which is never replaced or "
+            "refunded; create the job with another ID"
+        )
+    query = "SELECT MAX(sum_index) FROM noised_lists WHERE job_id = ? AND series_name = ?"
+    return int(database.execute(query, (job_id, noise and noise.series_name)).fetchone()[0] or 0)
+
+
+def select_participants(
+    database: sqlite3.Connection, job_id: str, noise: NoisePlan | None
+) -> Participants:
+    rows = []
+    if noise:
+        rows = database.execute(
+            "SELECT CAST(tags AS BLOB) FROM noised_lists "
+            "WHERE job_id = ? AND (? OR series_name = ? AND sum_index > ?)",
+            (job_id, noise.budget.is_exclusive, noise.series_name, _get_expired_index(noise)),
+        ).fetchall()
+    tags = np.frombuffer(b"".join(content for (content,) in rows), _TAG_DTYPE)
+    return Participants(job_id, np.sort(tags))
+
+
+def check_sum(
+    database: sqlite3.Connection, job_id: str, noise: NoisePlan | None, device_ids: Collection[str]
+) -> None:
+    """Raise `MaskingError` unless the job's budget allows a sum of these devices with `noise`."""
+    last_index = select_last_index(database, job_id, noise)
+    if noise and noise.index <= last_index:
+        # The difference of two sums with one index would have no noise.
+        raise MaskingError(f"the noise has index {noise.index}; expected more than {last_index}")
+    select_participants(database, job_id, noise).check_devices(device_ids)
+
+
+def insert_sum(
+    database: sqlite3.Connection, job_id: str, noise: NoisePlan, device_ids: Collection[str]
+) -> None:
+    """The caller has called `check_sum`."""
+    key, tags = (job_id, noise.series_name), _tag_devices(job_id, device_ids)
+    database.execute("REPLACE INTO budgets VALUES (?, ?)", (job_id, noise.budget.encode()))
+    database.execute(
+        "DELETE FROM noised_lists WHERE job_id = ? AND series_name = ? AND sum_index <= ?",
+        (*key, _get_expired_index(noise)),
+    )
+    database.execute(
+        "INSERT INTO noised_lists VALUES (?, ?, ?, ?)", (*key, noise.index, tags.tobytes())
+    )
+
+
+def _get_expired_index(noise: NoisePlan) -> int:
+    """Return the last index whose devices may be in the sum."""
+    return noise.index - noise.series.separation
+
+
+def _tag_devices(job_id: str, device_ids: Collection[str]) -> NDArray[np.uint64]:
+    """Two devices with one tag share a limit, so a collision never weakens the guarantee."""
+    size = _TAG_DTYPE.itemsize
+    content = b"".join(hash_parts("participant", job_id, key)[:size] for key in device_ids)
+    return np.frombuffer(content, _TAG_DTYPE)

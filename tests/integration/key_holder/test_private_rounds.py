@@ -1,0 +1,85 @@
+"""The key holders add a secure private job's noise, and its budget survives every retry."""
+
+import asyncio
+import signal
+
+import numpy as np
+import pytest
+
+from rookfl.core.settings.privacy import PrivacyConfig
+from testkit.jobs import Job
+from testkit.operations import delete_job
+from testkit.secure_jobs import MODEL, SIZE, create_secure_config, lose_sum, wait_for_blocked_reason
+
+
+@pytest.fixture(scope="module")
+def cluster(run_cluster):
+    with run_cluster(use_key_holders=True) as shared_cluster:
+        yield shared_cluster
+
+
+async def create_job(job, privacy):
+    config = create_secure_config(3, 3, privacy=privacy, clip_norm=2.0, max_example_count=1)
+    await job.create(config, MODEL)
+    return job
+
+
+async def publish_zeros(job, version, killed_name=None):
+    """Return the version's manifest. `wait_for_values` re-derives it."""
+    job.replace_devices()
+    await job.open_round()
+    if killed_name:
+        await asyncio.to_thread(job.cluster.stop_node, killed_name, signal.SIGKILL)
+    await job.report_updates(*[(MODEL, 1)] * 3)
+    await job.wait_for_values(version)
+    return await job.operator.get_manifest(job.job_id, version)
+
+
+async def start_holder(cluster, name):
+    await asyncio.to_thread(cluster.start_node, name)
+    await asyncio.to_thread(cluster.wait_until_ready)
+
+
+async def test_mean_has_the_updates_and_the_noise_of_both_pairs(cluster, transport):
+    job = await create_job(Job(cluster, transport), PrivacyConfig(1000, 1e-3, round_count=1))
+    await job.open_round()
+    await job.report_updates(*[({"w": [1] * SIZE}, 1)] * 3)
+    values = (await job.wait_for_values(1))["w"]
+
+    manifest = await job.operator.get_manifest(job.job_id, 1)
+    deviation = 2.0 * 2**0.5 * manifest.privacy.noise_multiplier / 3
+    assert np.std(values) == pytest.approx(deviation, rel=0.12)
+    assert np.mean(values) == pytest.approx(2.0 / SIZE**0.5, abs=5 * deviation / SIZE**0.5)
+    assert (manifest.evaluation, any(manifest.secure.tail)) == ({}, False)
+
+
+async def test_lost_sum_is_charged_and_no_failure_of_a_holder_costs_a_round(cluster, transport):
+    job = await create_job(Job(cluster, transport), PrivacyConfig(50, 1e-6, round_count=5))
+    await lose_sum(job)
+    first_name, *_, last_name = cluster.key_holder_names
+
+    manifest = await publish_zeros(job, 1, first_name)
+    assert (manifest.round_id, manifest.privacy.spent_round_count) == (2, 2)
+    manifest = await publish_zeros(job, 2)
+    assert manifest.secure.descriptor.holder_indices == [1, 2, 3]
+    await start_holder(cluster, first_name)
+    await job.operator.roll_back_job(job.job_id, 1)
+    manifest = await publish_zeros(job, 4, last_name)
+    await start_holder(cluster, last_name)
+
+    assert (manifest.round_id, manifest.secure.noise.index) == (4, 4)
+
+
+@pytest.mark.parametrize(
+    ("epsilon", "reason"), [(50, "have used all 1 training sums"), (60, "another privacy budget")]
+)
+async def test_deleting_a_job_refunds_nothing(cluster, transport, epsilon, reason):
+    job = await create_job(Job(cluster, transport), PrivacyConfig(50, 1e-6, round_count=1))
+    await publish_zeros(job, 1)
+    await delete_job(job)
+
+    await create_job(job, PrivacyConfig(epsilon, 1e-6, round_count=1))
+
+    opening = asyncio.create_task(job.open_round())
+    await wait_for_blocked_reason(job, reason)
+    assert opening.cancel()

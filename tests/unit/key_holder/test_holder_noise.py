@@ -1,0 +1,215 @@
+"""Servers and one key holder get no sum with less noise than its budget has accounted for."""
+
+import itertools
+import secrets
+
+import msgspec
+import numpy as np
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from rookfl.auth.enrollment import issue_enrolled_token
+from rookfl.auth.signing_keys import create_signing_key, format_public_key, parse_signing_key
+from rookfl.core.masking.descriptor import Attempt, Descriptor
+from rookfl.core.masking.endorsements import ListedUpdate
+from rookfl.core.masking.noise_plans import NoiseBudget, NoisePlan, NoiseSeries
+from rookfl.core.masking.policy import HolderPolicy
+from rookfl.core.privacy.accounting import compute_budget_epsilon
+from rookfl.core.secure.plans import TaskPlan
+from rookfl.key_holder.endorsement_counts import EndorsementCounts
+from rookfl.key_holder.service import KeyHolder
+from rookfl.node.config import ListenerConfig
+from rookfl.node.key_holders import messages
+from rookfl.node.key_holders.config import JobBudget, KeyHolderConfig
+from rookfl.protocol.errors import RefusalError
+from rookfl.protocol.secure import masks
+from rookfl.protocol.secure.reports import create_report, parse_report
+from testkit.masking import HolderKeys
+
+KEYS, ENROLLMENT_KEY = HolderKeys(), create_signing_key()
+MAX_NORM, VALUE_COUNT = 1000.0, 8192
+PLAN = msgspec.json.encode(TaskPlan(task="test", max_norm=MAX_NORM)).decode()
+BUDGET = NoiseBudget({"a": NoiseSeries(40, 3, 2.0, True), "b": NoiseSeries(2, 2, 2.0)})
+# Two different ones share only holder 0, which servers may control, and one honest holder.
+QUORUMS = (0, 1, 2), (0, 1, 3), (0, 2, 3)
+
+
+class Holders:
+    """Four key holders in this process, and the requests of a round."""
+
+    def __init__(self, directory, **settings):
+        self._directory, self._settings = directory, settings
+        self._round_ids = itertools.count(1)
+        self.holders = [self.start_holder(index) for index in range(4)]
+
+    def start_holder(self, index, keys=KEYS):
+        settings = {"holder_keys": tuple([key.hex()] for key in keys.public_keys)} | self._settings
+        config = KeyHolderConfig(
+            name=f"k{index}",
+            holder_index=index,
+            data_directory=self._directory,
+            secrets_directory=self._directory,
+            listener=ListenerConfig(9000, "http://127.0.0.1:9000"),
+            enrollment_keys=[format_public_key(parse_signing_key(ENROLLMENT_KEY))],
+            policy=HolderPolicy(1, 1, 1),
+            **settings,
+        )
+        path = self._directory / f"{keys.public_keys[index].hex()}.sqlite"
+        return KeyHolder(config, keys.signing_keys[index], EndorsementCounts(path))
+
+    def open_attempt(self, noise, device_id=None, indices=range(4), plan=PLAN, job_id="job"):
+        """One device sends zeros. `noise` may be a list with one plan per holder."""
+        round_id, self.indices = next(self._round_ids), indices
+        attempt = Attempt(job_id, round_id, round_id, f"model-{round_id}")
+        plans = noise if isinstance(noise, list) else [noise] * 4
+        keys = tuple(
+            self.holders[i].handle_request(messages.CreateAttemptKey(attempt, 1, "", plans[i])).key
+            for i in indices
+        )
+        self.descriptor = Descriptor(attempt, keys, 1, VALUE_COUNT, 32, 2, plan)
+        key, device_id = Ed25519PrivateKey.generate(), device_id or f"device-{round_id}"
+        token = issue_enrolled_token(ENROLLMENT_KEY, device_id, key.public_key().public_bytes_raw())
+        update, zeros = ListedUpdate(secrets.token_hex(16), 0, 1), np.zeros(VALUE_COUNT, int)
+        content = create_report(self.descriptor, update, zeros, np.array([7, 7]), token, key)
+        self.report = parse_report(self.descriptor, content)
+
+    def endorse_list(self, index):
+        headers, envelopes = [self.report.header.encode()], {0: self.report.envelopes[index]}
+        request = messages.EndorseList(self.descriptor, headers, envelopes)
+        return self.holders[index].handle_request(request)
+
+    def release_sums(self):
+        """Return each holder's words and tail."""
+        signatures = {index: self.endorse_list(index) for index in self.indices}
+        request = messages.ReleaseSums(self.descriptor, signatures)
+        replies = {index: self.holders[index].handle_request(request) for index in self.indices}
+        return {i: (bytes(reply.words), bytes(reply.tail)) for i, reply in replies.items()}
+
+    def read_noise(self, *arguments, **options):
+        self.open_attempt(*arguments, **options)
+        replies = {index // 2: words for index, (words, _) in self.release_sums().items()}
+        mask = sum(np.frombuffer(words, "<u4") for words in replies.values())
+        return (self.report.masked.values.words - mask).view("<i4")
+
+
+@pytest.fixture
+def holders(tmp_path):
+    return Holders(tmp_path)
+
+
+def plan_noise(index, series_name="a", budget=BUDGET):
+    return NoisePlan(budget, series_name, index)
+
+
+def test_each_pair_adds_all_of_the_noise_once_and_withholds_the_tail(holders, monkeypatch):
+    words, expand_mask = [], masks.expand_mask
+
+    def record_mask(*arguments):
+        mask = expand_mask(*arguments)
+        words.append(mask.values.words)
+        return mask
+
+    holders.open_attempt(plan_noise(1, "b"))
+    monkeypatch.setattr(masks, "expand_mask", record_mask)
+
+    replies = holders.release_sums()
+
+    assert replies[0] == replies[1] != replies[2] == replies[3]
+    assert replies == holders.release_sums()
+    assert {tail for _, tail in replies.values()} == {bytes(16)}
+    noises = np.array([words[i] - np.frombuffer(replies[i][0], "<u4") for i in (0, 2)]).view("<i4")
+    assert noises.std(axis=1) == pytest.approx([2 * MAX_NORM] * 2, rel=0.04)
+    assert abs(np.corrcoef(noises)[0, 1]) < 0.06
+
+
+def test_noise_cancels_although_a_holder_is_absent_or_has_restarted_in_each_sum(holders, tmp_path):
+    (tmp_path / "other").mkdir()
+    undisturbed, noises = Holders(tmp_path / "other"), []
+    for index in range(1, 21):
+        holders.holders[index % 4] = holders.start_holder(index % 4)
+        indices = [other for other in range(4) if other != index % 4]
+        noises.append(holders.read_noise(plan_noise(index), indices=indices))
+        assert (noises[-1] == undisturbed.read_noise(plan_noise(index))).all()
+
+    # Independent noise would have a variance of 20.
+    variance = np.sum(noises, axis=0).var() / (2 * (2 * MAX_NORM) ** 2)
+    assert 1.8 < variance < 2.4
+
+
+@pytest.mark.parametrize(("first", "second"), list(itertools.combinations(QUORUMS, 2)))
+@pytest.mark.parametrize(
+    ("noise", "device_id", "message"),
+    [
+        (plan_noise(5), "other", "has index 5"),
+        (plan_noise(4), "other", "has index 4"),
+        (plan_noise(7), "device", "participation limit"),
+        (None, "other", "another privacy budget"),
+        (plan_noise(6, "a", NoiseBudget({"a": NoiseSeries(40, 3, 1.0)})), "other", "another priv"),
+    ],
+)
+def test_an_honest_holder_of_every_quorum_enforces_the_budget(
+    holders, tmp_path, first, second, noise, device_id, message
+):
+    holders.read_noise(plan_noise(5), "device", first)
+    (tmp_path / f"{KEYS.public_keys[0].hex()}.sqlite").unlink()
+    holders.holders = [holders.start_holder(index) for index in range(4)]
+
+    with pytest.raises(RefusalError, match=message):
+        holders.read_noise(noise, device_id, second)
+
+
+def test_limit_applies_within_the_separation_the_series_and_the_job(holders):
+    for noise, job_id in [
+        (plan_noise(1), "job"),
+        (plan_noise(4), "job"),
+        (plan_noise(1, "b"), "job"),
+        (plan_noise(1), "other"),
+        (None, "third"),
+    ]:
+        assert holders.read_noise(noise, "device", job_id=job_id).any() == bool(noise)
+    with pytest.raises(ValueError, match="no sum 41"):
+        plan_noise(41)
+
+
+def test_exclusive_budget_counts_a_device_once_in_all_series(holders):
+    budget = NoiseBudget(dict.fromkeys("ab", NoiseSeries(9, 9, 1.0)), is_exclusive=True)
+    holders.read_noise(plan_noise(1, "a", budget), "device")
+    with pytest.raises(RefusalError, match="participation limit"):
+        holders.read_noise(plan_noise(1, "b", budget), "device")
+    with pytest.raises(ValueError, match="is_exclusive"):
+        NoiseBudget(BUDGET.series, is_exclusive=True)
+
+
+def test_holders_that_expect_different_noise_release_nothing(holders):
+    holders.open_attempt([plan_noise(1), plan_noise(1), None, None])
+    with pytest.raises(RefusalError, match="signature of key holder 2 is invalid"):
+        holders.release_sums()
+
+
+def test_holder_adds_no_noise_together_with_unpinned_holders(holders):
+    holders.holders[:2] = [holders.start_holder(index, HolderKeys("other")) for index in (0, 1)]
+    holders.open_attempt(plan_noise(1), indices=(0, 1, 2))
+    with pytest.raises(RefusalError, match="is not pinned"):
+        holders.endorse_list(2)
+
+
+@pytest.mark.parametrize("plan", ["{}", '{"task": "test"}', '{"task": "test", "max_norm": 1e30}'])
+def test_plan_without_a_bound_releases_nothing(holders, plan):
+    with pytest.raises(RefusalError, match=r"plan is invalid|largest norm"):
+        holders.read_noise(plan_noise(1), plan=plan)
+
+
+def test_node_file_limits_the_jobs_and_their_budgets(tmp_path):
+    epsilon = compute_budget_epsilon(BUDGET, 1e-6)
+    limits = {"job": JobBudget(epsilon, 1e-6), "strict": JobBudget(0.99 * epsilon, 1e-6)}
+    holders = Holders(tmp_path, job_budgets=limits)
+    for noise, job_id, message in [
+        (None, "job", "is not private"),
+        (plan_noise(1), "other", "is not listed"),
+        (plan_noise(1), "strict", "the limit in job_budgets"),
+    ]:
+        with pytest.raises(RefusalError, match=message):
+            holders.open_attempt(noise, job_id=job_id)
+    assert holders.read_noise(plan_noise(1)).any()
+    with pytest.raises(RefusalError, match="has no holder_keys"):
+        Holders(tmp_path, holder_keys=()).open_attempt(plan_noise(2))
