@@ -26,6 +26,7 @@ from rookfl.auth.secret_files import Secret
 from rookfl.cluster.directory import ENROLLMENT_KEY_FILE
 from rookfl.cluster.local import LocalCluster
 from rookfl.cluster.node_files import SECRETS_DIRECTORY
+from rookfl.node.key_holders.config import SIGNING_KEY_FILE
 from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.system.serialization.config_files import read_config
 from testkit.network import enter_private_namespaces
@@ -396,6 +397,9 @@ def start_load(
     if is_secure:
         key_file = cluster.directory / ENROLLMENT_KEY_FILE
         options = [*options, *(f"--holder-key={key}" for [key] in cluster.key_holder_public_keys)]
+        for name in cluster.key_holder_names:
+            path = cluster.directory / name / SECRETS_DIRECTORY / SIGNING_KEY_FILE
+            options.append(f"--holder-key-file={path}")
     return subprocess.Popen(
         [
             *(sys.executable, "-m", "tests.robustness.load", history_directory),

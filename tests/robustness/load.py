@@ -74,6 +74,7 @@ class LoadSettings:
     # The history directory and the run of each further job that the phones serve.
     other_jobs: list[tuple[Path, Run]]
     needs_difference: bool = False
+    holder_key_files: tuple[Path, ...] = ()
 
 
 def create_scaled_config(
@@ -165,7 +166,9 @@ async def _run_operator(
         transport = RecordingTransport(recorder, "operator", _COMMAND_FAILURE_PROBABILITY)
         timeout = {"retry_timeout_seconds": _COMMAND_TIMEOUT_SECONDS}
         operator = OperatorClient(urls, token, recorder.transport, **timeout)
-        archive = VersionArchive(operator, run.job_id, settings.history_directory)
+        archive = VersionArchive(
+            operator, run.job_id, settings.history_directory, settings.holder_key_files
+        )
         recorded_operator = OperatorClient(urls, token, transport, **timeout)
         follower = (
             HistoryFollower(settings.history_directory) if settings.needs_difference else None
@@ -248,6 +251,10 @@ def record_history(
     ] = None,
     private_round_count: Annotated[
         int | None, typer.Option(min=3, help="Add differential privacy, with this budget.")
+    ] = None,
+    holder_key_files: Annotated[
+        list[Path] | None,
+        typer.Option("--holder-key-file", help="Their signing keys, which determine their noise."),
     ] = None,
     holder_keys: Annotated[
         list[str] | None,
@@ -340,6 +347,7 @@ def record_history(
         compresses_history,
         [(directory, wait_for_run(directory)) for directory in other_directories or ()],
         needs_difference,
+        tuple(holder_key_files or ()),
     )
     context = multiprocessing.get_context("fork")
     # An `Event` would wake 1,000 waiters one at a time.

@@ -1,4 +1,4 @@
-"""The promises of a job with differential privacy (D1 to D3). P1 covers the noise itself."""
+"""The promises of a job with differential privacy (D1 to D4). P1 covers the noise itself."""
 
 from collections import Counter
 
@@ -50,6 +50,11 @@ def check_noise_keys(index: HistoryIndex) -> Violations:
             yield "D2", f"{count} versions have the same noise key"
 
 
+def _count_endorsers(index: HistoryIndex, last_round_id: int) -> list[int]:
+    attempts = (item for item in index.attempts.values() if item.round_id <= last_round_id)
+    return [len(item.endorser_names) for item in attempts if item.endorser_names]
+
+
 def check_budget(index: HistoryIndex) -> Violations:
     """D3: every published round is charged, nothing is refunded, and the budget ends the job."""
     if (privacy := index.run.config.privacy) is None:
@@ -58,6 +63,13 @@ def check_budget(index: HistoryIndex) -> Violations:
     for manifest in index.manifests[1:]:
         account, is_round = manifest.privacy, manifest.rollback_version is None
         round_count += is_round
+        if is_round and manifest.secure and manifest.format_version >= 6:
+            # Each list that a key holder has endorsed may be charged, and each released one must.
+            noise, counts = manifest.secure.noise, _count_endorsers(index, manifest.round_id)
+            min_index = max(round_count, sum(count >= 3 for count in counts))
+            if not (noise and min_index <= noise.index <= len(counts)):
+                yield "D4", f"version {manifest.version} has the key holders' noise {noise}"
+            round_count = noise.index if noise else round_count
         is_charged = account.spent_epsilon > spent_epsilon
         is_valid = is_charged if is_round else account.spent_epsilon == spent_epsilon
         if not is_valid or account.spent_round_count != round_count:
@@ -66,7 +78,8 @@ def check_budget(index: HistoryIndex) -> Violations:
             yield "D3", f"version {manifest.version} exceeds the budget"
         spent_epsilon = account.spent_epsilon
     if round_count >= privacy.round_count:
-        last_round_id = index.round_manifests[privacy.round_count - 1].round_id
+        manifests = index.round_manifests
+        last_round_id = manifests[min(privacy.round_count, len(manifests)) - 1].round_id
         for attempt in index.attempts.values():
             if attempt.round_id > last_round_id and attempt.assignments:
                 yield "D3", f"round {attempt.round_id} opened after the budget was spent"

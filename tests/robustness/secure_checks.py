@@ -54,6 +54,8 @@ def check_sums(index: HistoryIndex) -> Violations:
         if expected != sums[manifest.version].fingerprints:
             yield "P1", f"the unmasked sum of {subject} is not that of its listed reports"
         min_count = manifest.config.min_metric_group_size
+        # The key holders release nothing without noise.
+        tail *= not manifest.secure.noise
         if _hide_small_metrics(tail, min_count) != manifest.secure.tail:
             yield "P1", f"the statistics of {subject} are not those of its listed reports"
         yield from _check_signatures(index, manifest, listed)
@@ -66,7 +68,7 @@ def _check_signatures(
     updates = [endorsements.ListedUpdate(r.update_id, r.slice_index, r.weight) for r in reports]
     pinned_keys = [list(map(bytes.fromhex, keys)) for keys in index.run.holder_keys]
     message = endorsements.compute_endorsement_message(
-        record.descriptor, updates, record.header_digest
+        record.descriptor, updates, record.header_digest, record.noise or None
     )
     try:
         record.descriptor.verify_keys(pinned_keys)
@@ -135,6 +137,10 @@ def check_metrics(index: HistoryIndex) -> Violations:
     """E1: each metric is the weighted mean of the listed updates' valid values, with no strata."""
     draws = {item.update_id: item.jitter_draw for item in index.history.select_events(MaskedReport)}
     for manifest in index.round_manifests:
+        if manifest.secure.noise:
+            if manifest.evaluation:
+                yield "D4", f"version {manifest.version} has metrics without noise"
+            continue
         weights = _compute_metric_weights(manifest, draws)
         total_weights = manifest.secure.tail[_METRIC_OFFSET + 2 :: _METRIC_WORD_COUNT]
         ranges = sorted(manifest.config.metrics.items())

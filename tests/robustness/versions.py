@@ -1,24 +1,36 @@
 """Saves published versions into a history, and checks that every coordinator supplies them."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 
+from rookfl.auth.signing_keys import read_signing_key
 from rookfl.client.operator import OperatorClient
+from rookfl.core.privacy.holder_noise import draw_noise
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.secure import SecureRecord
+from rookfl.core.secure.plans import get_max_norm
 from rookfl.core.versions.verification import VerificationError
+from rookfl.key_holder.noise_source import derive_pair_secret
 from rookfl.protocol.errors import ProtocolError
 from rookfl.tensors import decode_tensors
 from tests.robustness.history import Finding, HistoryWriter, NoiseKey, UnmaskedSum, write_version
 from tests.robustness.secure_reports import compute_fingerprint
 
 
-def _fingerprint_sum(record: SecureRecord, content: bytes) -> list[list[int]]:
-    """Return that of each slice, and then that of the exact values' limbs."""
+def _fingerprint_sum(
+    record: SecureRecord, content: bytes, key_files: Sequence[Path]
+) -> list[list[int]]:
+    """Return that of each slice without the noise that it must have, and that of the limbs."""
     descriptor, tensors = record.descriptor, decode_tensors(content)
     masks = tensors["mask_words"]
     slices = tensors["sum"][: masks.size].reshape(masks.shape) - masks
+    keys = list(map(read_signing_key, key_files)) if record.noise else []
+    for key, partner in zip(keys[::2], keys[1::2], strict=True):
+        secret = derive_pair_secret(key, partner.public_key().public_bytes_raw())
+        arguments = descriptor.attempt.job_id, record.noise, get_max_norm(descriptor), masks.size
+        slices -= draw_noise(secret, *arguments).reshape(masks.shape)
     low, high = tensors["sum"][masks.size :].reshape(2, -1)
     tail = low + (high << 32) - tensors["mask_tails"].reshape(-1, low.size).sum(0).view(np.int64)
     fingerprints = [compute_fingerprint(words, descriptor.bits) for words in slices]
@@ -26,7 +38,14 @@ def _fingerprint_sum(record: SecureRecord, content: bytes) -> list[list[int]]:
 
 
 class VersionArchive:
-    def __init__(self, operator: OperatorClient, job_id: str, directory: Path) -> None:
+    def __init__(
+        self,
+        operator: OperatorClient,
+        job_id: str,
+        directory: Path,
+        holder_key_files: Sequence[Path] = (),
+    ) -> None:
+        self._holder_key_files = holder_key_files
         self._writer = HistoryWriter(directory, "versions")
         self._operator = operator
         self._job_id = job_id
@@ -45,7 +64,7 @@ class VersionArchive:
             manifest = decode_manifest(blobs[0])
             if manifest.secure and record.sum_digest:
                 content = await self._operator.get_blob(self._job_id, version, record.sum_digest)
-                fingerprints = _fingerprint_sum(manifest.secure, content)
+                fingerprints = _fingerprint_sum(manifest.secure, content, self._holder_key_files)
                 self._writer.write_event(UnmaskedSum(version=version, fingerprints=fingerprints))
             if record.privacy and record.sum_digest:
                 content = await self._operator.get_blob(self._job_id, version, record.sum_digest)

@@ -76,7 +76,8 @@ def select_ordinary_updates(
 
 def compute_next_clip_norm(plan: RoundPlan, entries: Collection[UpdateEntry]) -> float:
     norms = [entry.norm for entry in entries]
-    [clip_norm] = compute_quantiles(norms, _CLIP_QUANTILE)
+    # A sum with the key holders' noise shows no norm.
+    [clip_norm] = compute_quantiles(norms or [0.0], _CLIP_QUANTILE)
     if plan.outlier_rule and (nonzero := [norm for norm in norms if norm > 0]):
         [clip_norm] = compute_quantiles(nonzero, _CLIP_QUANTILE)
         clip_norm = min(clip_norm, _compute_max_ordinary_norm(nonzero))
