@@ -33,7 +33,7 @@ Six draws cost six times the CPU time, which is spent while the round is open.
 I first wanted to draw the noise in words. The filter's rounding would then have added half to the sensitivity of a model with 8 million values. It is now drawn with a device's norm at 2^38 and rounded
 afterwards, which is post-processing and costs 0.1%. That also frees the scale to change between rounds. Only the rotation is fixed.
 
-Rounding far below the noise is useless, so such a round has the narrowest words whose rounding adds under 2% to the noise: 20 bits for 6,000 devices, instead of 32.
+Rounding far below the noise is useless, so such a round has the narrowest words whose rounding adds under 2% to the noise: 20 bits for 6,000 devices, instead of 24.
 
 ## The budget
 
