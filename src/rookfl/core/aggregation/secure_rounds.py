@@ -17,7 +17,6 @@ from rookfl.core.masking import endorsements
 from rookfl.core.masking.descriptor import Attempt, Descriptor, MaskingError
 from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import sum_weights_by_slice
-from rookfl.core.privacy.holder_noise import compute_total_multiplier
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
 from rookfl.core.records.secure import UNDECODABLE_SUM_REASON, SecureRecord
 from rookfl.core.secure.encoding import compute_max_body_norm
@@ -200,7 +199,7 @@ def check_bounds(
 def _check_noised_bounds(
     parameters: EncodingParameters, noise: NoisePlan, update_count: int, deviations: Sequence[float]
 ) -> None:
-    noise_count = _MAX_NOISE_RMS * compute_total_multiplier(noise.series)
+    noise_count = _MAX_NOISE_RMS * noise.series.total_multiplier
     count = update_count / math.sqrt(parameters.body_length) + noise_count
     if max(deviations) > count * compute_max_body_norm(parameters):
         raise MaskingError(

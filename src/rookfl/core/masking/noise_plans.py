@@ -1,14 +1,19 @@
 """The noise that key holders add to a sum, and its budget (journal/holder-noise.md)."""
 
+import math
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
 
+from rookfl.core.masking.descriptor import SEED_COUNT
+from rookfl.core.privacy.correlation import compute_noise_moments
 from rookfl.system.serialization.hashing import hash_parts
 
 TRAINING_SERIES, EVALUATION_SERIES = "training", "evaluation"
 MAX_SUM_COUNT = 10_000
+# A sum's noise cancels that of this many earlier ones. The next would have a weight of 0.4%.
+HISTORY_LENGTH = 5
 # Above what any `PrivacyConfig` needs.
 _MAX_NOISE_MULTIPLIER = 2**16
 
@@ -26,6 +31,17 @@ class NoiseSeries(Struct, frozen=True):
     noise_multiplier: Annotated[float, Meta(gt=0, le=_MAX_NOISE_MULTIPLIER)]
     # Later noise cancels earlier noise, which suits sums that are added up.
     is_correlated: bool = False
+
+    @property
+    def independent_multiplier(self) -> float:
+        """Like `noise_multiplier`, for the noise of both pairs."""
+        return math.sqrt(SEED_COUNT) * self.noise_multiplier
+
+    @property
+    def total_multiplier(self) -> float:
+        """Like `independent_multiplier`, with the earlier noise that a sum cancels."""
+        moments = compute_noise_moments(1 + HISTORY_LENGTH * self.is_correlated, 0.0)
+        return math.sqrt(moments.variance) * self.independent_multiplier
 
 
 class NoiseBudget(Struct, frozen=True):

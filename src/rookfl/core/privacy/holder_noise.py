@@ -11,14 +11,11 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.masking.descriptor import SEED_COUNT, MaskingError
-from rookfl.core.masking.noise_plans import NoisePlan, NoiseSeries
-from rookfl.core.privacy.correlation import compute_noise_moments, correlate_noise
+from rookfl.core.masking.descriptor import MaskingError
+from rookfl.core.masking.noise_plans import HISTORY_LENGTH, NoisePlan
+from rookfl.core.privacy.correlation import correlate_noise
 from rookfl.core.privacy.noise import sample_discrete_gaussian
 from rookfl.system.serialization.hashing import hash_parts
-
-# A sum's noise cancels that of this many earlier ones. The next would have a weight of 0.4%.
-HISTORY_LENGTH = 5
 
 # Noise is drawn in a unit in which a device has at most this norm, and then rounded to words.
 _FINE_NORM = 2**38
@@ -50,14 +47,3 @@ def draw_noise(
             noise, buffer = correlate_noise(independent, buffer)
         chunk[:] = (noise + factor // 2) // factor
     return words
-
-
-def compute_independent_multiplier(series: NoiseSeries) -> float:
-    """Return the standard deviation of both pairs' independent noise, over a device's norm."""
-    return math.sqrt(SEED_COUNT) * series.noise_multiplier
-
-
-def compute_total_multiplier(series: NoiseSeries) -> float:
-    """Like `compute_independent_multiplier`, with the earlier noise that a sum cancels."""
-    moments = compute_noise_moments(1 + HISTORY_LENGTH * series.is_correlated, 0.0)
-    return math.sqrt(moments.variance) * compute_independent_multiplier(series)

@@ -15,7 +15,6 @@ from rookfl.core.optimizer_interface import Vector
 from rookfl.core.optimizers import dispatch
 from rookfl.core.privacy.accounting import charge_rounds, create_noise_budget
 from rookfl.core.privacy.correlation import MAX_ROUNDING_ERROR, PERSISTENT_FRACTION, correlate_noise
-from rookfl.core.privacy.holder_noise import compute_independent_multiplier
 from rookfl.core.privacy.noise import sample_discrete_gaussian
 from rookfl.core.privacy.participation import RecentParticipants
 from rookfl.core.privacy.plan import compute_max_contribution, get_max_weight
@@ -124,7 +123,7 @@ def release_sum(
     charged_count = count_charged_rounds(config.privacy, account, holder_noise)
     multiplier, buffer = account.noise_multiplier, state.noise_buffer
     if holder_noise:
-        multiplier = compute_independent_multiplier(holder_noise.series)
+        multiplier = holder_noise.series.independent_multiplier
     deviation = compute_standard_deviation(config, multiplier, total.size)
     if not holder_noise:
         independent = sample_discrete_gaussian(noise_key, deviation, total.size)

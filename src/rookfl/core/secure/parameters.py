@@ -16,7 +16,6 @@ from rookfl.core.masking.descriptor import (
 )
 from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.outlier_verdicts import can_hide_noise
-from rookfl.core.privacy.holder_noise import compute_total_multiplier
 from rookfl.core.records.manifest import ExactValues, RoundPlan
 from rookfl.core.records.outliers import OutlierRule
 from rookfl.core.secure.rotation import get_window_length
@@ -153,7 +152,7 @@ def _fit_noise(
     The rotation is the same in every round, or later noise would not cancel earlier noise.
     """
     root_length = math.sqrt(get_window_length(parameters.body_length))
-    noise_ratio = compute_total_multiplier(noise.series) * root_length
+    noise_ratio = noise.series.total_multiplier * root_length
     for bit_count in _NOISED_BIT_COUNTS:
         # Of the words of one device with the largest weight.
         rms = (1 << bit_count) / (PLANNED_SPAN * (invited_count + noise_ratio))
