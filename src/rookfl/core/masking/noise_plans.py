@@ -7,13 +7,12 @@ import msgspec
 from msgspec import Meta, Struct
 
 from rookfl.core.masking.descriptor import SEED_COUNT
-from rookfl.core.privacy.correlation import compute_noise_moments
 from rookfl.system.serialization.hashing import hash_parts
 
 TRAINING_SERIES, EVALUATION_SERIES = "training", "evaluation"
 MAX_SUM_COUNT = 10_000
-# A sum's noise cancels that of this many earlier ones. The next would have a weight of 0.4%.
-HISTORY_LENGTH = 5
+# The standard deviation of `correlate_noise`'s result, over that of its input, is below this.
+_CORRELATED_FACTOR = 1.14
 # Above what any `PrivacyConfig` needs.
 _MAX_NOISE_MULTIPLIER = 2**16
 
@@ -40,8 +39,7 @@ class NoiseSeries(Struct, frozen=True):
     @property
     def total_multiplier(self) -> float:
         """Like `independent_multiplier`, with the earlier noise that a sum cancels."""
-        moments = compute_noise_moments(1 + HISTORY_LENGTH * self.is_correlated, 0.0)
-        return math.sqrt(moments.variance) * self.independent_multiplier
+        return (_CORRELATED_FACTOR if self.is_correlated else 1.0) * self.independent_multiplier
 
 
 class NoiseBudget(Struct, frozen=True):

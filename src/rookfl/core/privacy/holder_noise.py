@@ -12,10 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.core.masking.descriptor import MaskingError
-from rookfl.core.masking.noise_plans import HISTORY_LENGTH, NoisePlan
+from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.privacy.correlation import correlate_noise
 from rookfl.core.privacy.noise import sample_discrete_gaussian
 from rookfl.system.serialization.hashing import hash_parts
+
+# A sum's noise cancels that of this many earlier ones. The next would have a weight of 0.4%.
+HISTORY_LENGTH = 5
 
 # Noise is drawn in a unit in which a device has at most this norm, and then rounded to words.
 _FINE_NORM = 2**38
