@@ -41,7 +41,7 @@ def patch_early_budgets(round_ids):
     open_round = timeline.Timeline.open_round
 
     def open_patched_round(self, round_id, *arguments):
-        coverage = budget._Coverage(float(np.interp(round_id, round_ids, [0.1, 0.5])))
+        coverage = budget.Coverage(float(np.interp(round_id, round_ids, [0.1, 0.5])))
         with patch.object(budget, "_FULL_WORK_MAJORITY", coverage):
             return open_round(self, round_id, *arguments)
 

@@ -15,7 +15,8 @@ import typer
 from benchmarks.accuracy.cases import CASES, draw_invitations
 from benchmarks.accuracy.in_process import InProcessJob
 from rookfl.core.config import JobConfig
-from rookfl.core.rounds import budget, close_rule
+from rookfl.core.rounds import arrival_history, budget, close_rule, coverage
+from rookfl.core.rounds.coverage import Coverage
 from testkit import timeline
 from testkit.round_timing import Trait, time_rounds
 
@@ -29,6 +30,7 @@ FLEETS = {
     "2% slow reports": [Trait(0.02, report_factor=0.05)],
     "cohort 4 reports slowly": [Trait(0.2, (4,), report_factor=0.2)],
     "round 4 delayed 20 s": [Trait(round_ids=(4,), delay_seconds=20)],
+    "rounds 3-8 2x slower": [Trait(round_ids=range(3, 9), time_factor=2)],
     "all 1.5x slower": [Trait(time_factor=1.5)],
     "10% 2x slower": [Trait(0.1, time_factor=2)],
     "all ignore": [Trait(**IGNORING)],
@@ -45,20 +47,23 @@ FLEETS = {
 }
 
 
-def set_coverage(name, device_level, stratum_level):
-    return [(budget, name, (budget._Coverage(device_level), budget._Coverage(stratum_level, 0.75)))]
+def set_coverage(module, name, device_level, stratum_level):
+    return [(module, name, (Coverage(device_level), Coverage(stratum_level, 0.75)))]
 
 
 ARMS = {
     "default": [],
-    "coverage-90": set_coverage("_REPORT_COVERAGES", 0.9, 0.5),
-    "no-late-strata": set_coverage("_PLANNED_ARRIVAL_COVERAGES", 0.97, 0.0),
+    "coverage-90": set_coverage(budget, "_REPORT_COVERAGES", 0.9, 0.5),
+    "no-late-strata": set_coverage(arrival_history, "_PLANNED_COVERAGES", 0.97, 0.0),
     "no-increase-limit": [(budget, "_MAX_REPORT_INCREASE", np.inf)],
-    "no-outlier-limit": [(budget, "_OUTLIER_FACTOR", np.inf)],
+    "no-outlier-limit": [(coverage, "_OUTLIER_FACTOR", np.inf)],
     "no-late-reports": [(timeline.Timeline, "get_history", lambda self: [])],
+    "no-usual-counts": [(close_rule, "has_usual_updates", lambda *_: False)],
     "no-planned-tail": [(close_rule, "_MAX_TAIL_FRACTIONS", {})],
-    "median-history": [(budget, "_select_repeated_value", lambda x: sorted(x)[(len(x) - 1) // 2])],
-    "last-round": [(budget, "_select_repeated_value", lambda values: values[-1])],
+    "median-history": [
+        (arrival_history, "_select_repeated_value", lambda x: sorted(x)[(len(x) - 1) // 2])
+    ],
+    "last-round": [(arrival_history, "_select_repeated_value", lambda values: values[-1])],
     "no-first-wait": [(close_rule, "_UNMEASURED_WAIT_FACTOR", 1)],
     "no-growth": [(timeline, "get_work_level", lambda config, parent: 0.0)],
     "full-work": [(timeline, "get_work_level", lambda config, parent: 1.0)],

@@ -8,6 +8,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [pace-steering](pace-steering.md): Pace steering: slots that stay valid, and a period from measured supply
 - [invite-ahead](invite-ahead.md): Inviting ahead: a queue of stored cohorts, and reports in memory
 - [close-rule](close-rule.md): Closing a round, and growing the cohort
+- [closing-from-arrivals](closing-from-arrivals.md): A round closes or fails by its own arrivals
 - [time-budget](time-budget.md): A time budget from ready reports
 - [unplanned-devices](unplanned-devices.md): Waiting for devices that follow no plan
 - [round-gap](round-gap.md): Between two rounds: overlap every step, and let etcd confirm

@@ -17,7 +17,12 @@ from rookfl.core.records.budgets import (
     RoundArrivals,
     estimate_late_arrival,
 )
-from rookfl.core.rounds.budget import MAX_HISTORY_LENGTH, choose_budget
+from rookfl.core.rounds.arrival_history import (
+    MAX_HISTORY_LENGTH,
+    estimate_completion_rates,
+    select_recent_rounds,
+)
+from rookfl.core.rounds.budget import choose_budget
 from rookfl.core.rounds.close_rule import is_close_due
 from rookfl.core.rounds.downloads import add_copy_spacing
 from rookfl.core.secure.parameters import estimate_upload_size
@@ -191,6 +196,7 @@ class VirtualRound:
             for phone, stratum in zip(self._phones, strata, strict=True)
         ]
         level, history = get_work_level(config, parent), timeline.get_history()
+        self._usual_rates = estimate_completion_rates(select_recent_rounds(config, history))
         sizes = download.slow_size, upload_size
         slow_arguments = should_cover_slow_groups(parent.version), plain_size
         budget = choose_budget(config, self.members, level, history, *sizes, *slow_arguments)
@@ -208,7 +214,8 @@ class VirtualRound:
         self._groups = defaultdict(list)
         for index, phone in enumerate(self._phones):
             if phone.is_assigned:
-                timing_class = self.budget.classify_device(config, self.members[index])
+                seconds = self.budget.estimate_seconds(config, self.members[index])
+                timing_class = self.budget.classify_seconds(seconds)
                 self._groups[timing_class, strata[index]].append(index)
 
     def find_close_time(self, plan, rejected_indices=()):
@@ -221,7 +228,7 @@ class VirtualRound:
             return min(report_times[-1] if has_all_reports else math.inf, config.deadline_seconds)
         groups = self._create_groups(self.arrival_times)
         first_time = update_times[min(config.goal_count or config.quorum, len(update_times)) - 1]
-        now = max(first_time, min(self.budget.planned_close_seconds, report_times[-1]))
+        now = max(first_time, min(self.budget.min_close_seconds, report_times[-1]))
         while now < config.deadline_seconds:
             count = bisect_right(update_times, now)
             progress = rounds.Progress(count, bisect_right(report_times, now) - count)
@@ -229,7 +236,8 @@ class VirtualRound:
                 structs.replace(group, seconds=group.seconds[: bisect_right(group.seconds, now)])
                 for group in groups
             ]
-            if is_close_due(config, self.budget, invited_count, progress, arrived, now):
+            state = config, self.budget, invited_count, progress, arrived, now
+            if is_close_due(*state, usual_rates=self._usual_rates):
                 return now
             limit = self.budget.planned_close_seconds
             now = min((1 + _POLL_FRACTION) * now, limit if now < limit else math.inf)

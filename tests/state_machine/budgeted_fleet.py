@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 from collections import defaultdict
+from functools import partial
 
-import pytest
 from msgspec import structs
 
 from rookfl.aggregator.uploads.handler import Upload
@@ -14,7 +14,8 @@ from rookfl.protocol.device import Assignment, CheckIn, Invitation
 from rookfl.protocol.errors import RefusalError, RetryableError
 from rookfl.storage.state.job_records import load_job
 from tests.state_machine.environment import DEVICE
-from tests.state_machine.schedule import CONFIG
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.schedule import CONFIG, create_job
 from tests.state_machine.single_round import BODY
 
 JOB_ID = "budgeted"
@@ -48,17 +49,22 @@ class PacedBody:
 class Fleet:
     """A device's index is its rank among its round's assignments. The last ones stay silent."""
 
-    def __init__(self, environment, can_prefetch=True):
+    def __init__(self, environment, can_prefetch=True, device_count=3 * COHORT_SIZE):
         self.environment = environment
         self.assignments = defaultdict(list)
         self.silent_devices = defaultdict(list)
         self.get_work_seconds = lambda round_id, index: WORK_SECONDS
         self.create_body = lambda index: PacedBody(0.01)
+        self.get_finisher_count = lambda round_id: FINISHER_COUNT
+        self.sends_status_requests = False
+        # None is a random aggregator for each check-in.
+        self.choose_url = lambda index: None
         request = CheckIn(can_prefetch=can_prefetch)
         self._tasks = [
             asyncio.create_task(self._run_device(str(index), request))
-            for index in range(3 * COHORT_SIZE)
+            for index in range(device_count)
         ]
+        self._handlers = {}
 
     async def wait_until(self, condition):
         while not condition(job := load_job(self.environment.values, JOB_ID)):  # noqa: ASYNC110
@@ -68,23 +74,41 @@ class Fleet:
     async def wait_for_rounds(self, count):
         return (await self.wait_until(lambda job: len(job.ended_rounds) >= count)).ended_rounds
 
-    async def request_status(self, device_id, assignment):
+    async def request_status(self, device_id, assignment, url=None):
         async def get_status(service):
             ticket = await service.updates.check_ticket(
                 JOB_ID, assignment.round_id, device_id, assignment.ticket
             )
             return await service.updates.get_status(ticket)
 
-        with pytest.raises(RefusalError, match="stale"):
-            await self._call(None, get_status)
+        return await self._call(url, get_status)
+
+    async def _run_training(self, device_id, assignment, index):
+        work_seconds, seconds = self.get_work_seconds(assignment.round_id, index), 0
+        while self.sends_status_requests:
+            delay_seconds = seconds or 2 * assignment.budget_seconds
+            if seconds + delay_seconds >= work_seconds:
+                break
+            await asyncio.sleep(delay_seconds)
+            seconds += delay_seconds
+            await self.request_status(device_id, assignment, assignment.update_url)
+        await asyncio.sleep(work_seconds - seconds)
+
+    def disconnect_device(self, index):
+        """A server cancels the handler of a connection that closes."""
+        self._tasks[index].cancel()
+        self._handlers[str(index)].cancel()
+
+    async def _check_in(self, device_id, request, service):
+        self._handlers[device_id] = asyncio.current_task()
+        return await service.check_ins.check_in(JOB_ID, device_id, request)
 
     async def _run_device(self, device_id, request):
         while True:
             reply = None
             with contextlib.suppress(RetryableError):
-                reply = await self._call(
-                    None, lambda s, r=request: s.check_ins.check_in(JOB_ID, device_id, r)
-                )
+                url = self.choose_url(int(device_id))
+                reply = await self._call(url, partial(self._check_in, device_id, request))
             if isinstance(reply, Invitation) and reply.prefetch:
                 digest = reply.prefetch.digest
                 request = structs.replace(request, ready=REPORT, prefetched_digest=digest)
@@ -94,7 +118,7 @@ class Fleet:
                 )
                 self.assignments[reply.round_id].append(reply)
                 index = len(self.assignments[reply.round_id]) - 1
-                if index < FINISHER_COUNT:
+                if index < self.get_finisher_count(reply.round_id):
                     self._tasks.append(asyncio.create_task(self._upload(device_id, reply, index)))
                 else:
                     self.silent_devices[reply.round_id].append((device_id, reply))
@@ -111,7 +135,7 @@ class Fleet:
                 ticket, Upload("0" * 32, base.version, base.digest, 1, 0, body)
             )
 
-        await asyncio.sleep(self.get_work_seconds(assignment.round_id, index))
+        await self._run_training(device_id, assignment, index)
         url = assignment.update_url
         while True:
             try:
@@ -139,3 +163,15 @@ class Fleet:
 def kill_leader(environment):
     snapshot = environment.get_hosts("aggregator")[0].view.snapshot
     environment.hosts[get_node_name(snapshot.leader.instance)].process.kill()
+
+
+def run_fleet(check_fleet, can_prefetch=True, **options):
+    async def check_cluster(environment):
+        await create_job(environment, JOB_ID, BUDGETED_CONFIG)
+        await check_fleet(Fleet(environment, can_prefetch, **options))
+
+    run_scenario(check_cluster)
+
+
+def list_open_seconds(rounds):
+    return [round_.closed_at - round_.opened_at for round_ in rounds]

@@ -8,29 +8,16 @@ from msgspec import structs
 from rookfl.coordinator.leader import classification, training_task
 from rookfl.core.rounds import close_rule, pipeline
 from rookfl.core.weighting import round_weights
+from rookfl.protocol.errors import RefusalError
 from tests.state_machine.budgeted_fleet import (
     BUDGETED_CONFIG,
     FINISHER_COUNT,
-    JOB_ID,
     WORK_SECONDS,
-    Fleet,
     PacedBody,
     kill_leader,
+    list_open_seconds,
+    run_fleet,
 )
-from tests.state_machine.scenarios import run_scenario
-from tests.state_machine.schedule import create_job
-
-
-def run_fleet(check_fleet, can_prefetch=True):
-    async def check_cluster(environment):
-        await create_job(environment, JOB_ID, BUDGETED_CONFIG)
-        await check_fleet(Fleet(environment, can_prefetch))
-
-    run_scenario(check_cluster)
-
-
-def list_open_seconds(rounds):
-    return [round_.closed_at - round_.opened_at for round_ in rounds]
 
 
 def test_straggler_stalled_uploads_and_a_delayed_round_do_not_slow_later_rounds():
@@ -52,7 +39,7 @@ def test_straggler_stalled_uploads_and_a_delayed_round_do_not_slow_later_rounds(
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
-def test_late_reports_lengthen_later_budgets_also_for_a_new_leader(is_interrupted):
+def test_late_reports_delay_later_closes_also_for_a_new_leader(is_interrupted):
     async def check_fleet(fleet):
         if is_interrupted:
             fleet.create_body = lambda index: PacedBody(5 if index < 6 else 0.01)
@@ -60,7 +47,7 @@ def test_late_reports_lengthen_later_budgets_also_for_a_new_leader(is_interrupte
             fleet.get_work_seconds = lambda round_id, index: 8 if index < 6 else WORK_SECONDS
         first, *_, adapted = await fleet.wait_for_rounds(6)
         assert (first.update_count, adapted.update_count) == (FINISHER_COUNT - 6, FINISHER_COUNT)
-        assert adapted.budget.seconds > 1.1 * first.budget.seconds
+        assert adapted.budget.seconds == first.budget.seconds
 
         kill_leader(fleet.environment)
         later_rounds = (await fleet.wait_for_rounds(9))[6:]
@@ -103,7 +90,8 @@ def test_status_requests_about_earlier_rounds_do_not_lengthen_later_rounds():
         await fleet.wait_for_rounds(6)
         for round_id in range(1, 7):
             for device_id, assignment in fleet.silent_devices[round_id]:
-                await fleet.request_status(device_id, assignment)
+                with pytest.raises(RefusalError, match="stale"):
+                    await fleet.request_status(device_id, assignment)
         rounds = await fleet.wait_for_rounds(9)
 
         assert list_open_seconds(rounds) == pytest.approx([4.7] * 9, abs=0.2)
@@ -172,11 +160,12 @@ def test_round_waits_for_its_weight_quorum_and_publishes_without_it(monkeypatch,
 
     async def check_fleet(fleet):
         fleet.get_work_seconds = lambda round_id, index: 30 if index == 0 else WORK_SECONDS
+        fleet.sends_status_requests = True
         first = (await fleet.wait_for_rounds(1))[0]
 
         assert (first.update_count, first.abandon_reason) == (FINISHER_COUNT, None)
         [open_seconds] = list_open_seconds([first])
-        assert open_seconds == pytest.approx(30 if is_reached else 60, abs=2)
+        assert open_seconds == pytest.approx(30, abs=2)
 
     monkeypatch.setattr(round_weights, "add_weights", add_weight_quorum)
     run_fleet(check_fleet)

@@ -110,6 +110,7 @@ class MemberReplies:
             round_.budget or RoundBudget(),
             Member(stratum, request.can_prefetch, request.ready),
         )
+        work_seconds = budget.estimate_seconds(context.config, member)
         ticket = Ticket(
             job_id=job.job_id,
             round_id=round_.round_id,
@@ -119,10 +120,10 @@ class MemberReplies:
             shard_index=context.shard_indices[pseudonym],
             stratum=stratum,
             correction_weight=context.plan.strata[stratum].correction_weight,
-            timing_class=budget.classify_device(context.config, member),
+            timing_class=budget.classify_seconds(work_seconds),
             app_version=protocol.get_ticket_app_version(request.app_version),
         )
-        self._arrivals.record_assignment(ticket)
+        self._arrivals.record_assignment(ticket, work_seconds)
         age_seconds = self._view.clock.get_time() - round_.opened_at
         if self._assigned_round_ids.get(job.job_id) != round_.round_id:
             self._assigned_round_ids[job.job_id] = round_.round_id

@@ -108,6 +108,11 @@ class Shard:
         """Whether another owner could take over without any device sending a byte again."""
         return not (self._transfer_count or self._uncommitted)
 
+    @property
+    def added_update_count(self) -> int:
+        """The updates that a close would commit."""
+        return 0 if self._is_stopped else self._accumulator.update_count
+
     def has_report(self, pseudonym: str) -> bool:
         return self._accumulator.has_report(pseudonym)
 

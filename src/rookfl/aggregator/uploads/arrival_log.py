@@ -3,19 +3,24 @@
 The log is not replicated. An aggregator that fails takes a random sample of it along.
 """
 
+import weakref
 from collections.abc import Callable
+from functools import partial
 
+from rookfl.aggregator.shards.shard import Shard
 from rookfl.auth.tickets import Ticket
 from rookfl.core.records.budgets import (
     ArrivalChanges,
     GroupArrivals,
+    OpenRoundStatus,
     RoundArrivals,
     TimingClass,
     estimate_late_arrival,
 )
 from rookfl.core.records.rounds import Phase
-from rookfl.core.rounds.budget import MAX_HISTORY_LENGTH
+from rookfl.core.rounds.arrival_history import MAX_HISTORY_LENGTH
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.leases import LEASE_FACTOR
 from rookfl.http_server.bodies import Body
 from rookfl.storage.state.view import ClusterView
 
@@ -30,6 +35,10 @@ class _RoundLog:
         # The hashes of pseudonyms, so that a ticket counts once.
         self.assigned_keys: set[int] = set()
         self.reported_keys: set[int] = set()
+        # By key of each device without a report: the age at which it was expected or last active.
+        self.lease_ages: dict[int, float] = {}
+        # By index.
+        self.shards = weakref.WeakValueDictionary[int, Shard]()
         self._groups: dict[tuple[int, str], GroupArrivals] = {}
 
     def get_group(self, ticket: Ticket) -> GroupArrivals:
@@ -39,21 +48,38 @@ class _RoundLog:
             self.arrivals.groups.append(self._groups[key])
         return self._groups[key]
 
+    def extend_lease(self, key: int, time: float) -> None:
+        if key not in self.reported_keys:
+            age_seconds = time - self.arrivals.opened_at
+            self.lease_ages[key] = max(age_seconds, self.lease_ages.get(key, 0.0))
+
+    def get_status(self, now: float) -> OpenRoundStatus:
+        min_age_seconds = (now - self.arrivals.opened_at) / LEASE_FACTOR
+        return OpenRoundStatus(
+            self.arrivals.round_id,
+            sum(seconds > min_age_seconds for seconds in self.lease_ages.values()),
+            {i: (shard.head.epoch, shard.added_update_count) for i, shard in self.shards.items()},
+        )
+
 
 class TimedBody:
     """Measures an upload's rate, from which the end of an interrupted one is extrapolated."""
 
-    def __init__(self, body: Body, get_time: Callable[[], float]) -> None:
+    def __init__(
+        self, body: Body, get_time: Callable[[], float], on_read: Callable[[float], None]
+    ) -> None:
         self.size = body.size
         self.started_at = self._last_read_at = get_time()
         self._body = body
         self._get_time = get_time
+        self._on_read = on_read
         self._received_size = 0
 
     async def read_into(self, target: memoryview) -> int:
         size = await self._body.read_into(target)
         self._received_size += size
         self._last_read_at = self._get_time()
+        self._on_read(self._last_read_at)
         return size
 
     def extrapolate_end_time(self) -> float | None:
@@ -71,22 +97,42 @@ class ArrivalLog:
         self._sequence = 0
         view.events.job_listeners.append(self._track_rounds)
 
-    def record_assignment(self, ticket: Ticket) -> None:
-        log = self._find_log(ticket)
-        if log and hash(ticket.pseudonym) not in log.assigned_keys:
+    def record_assignment(self, ticket: Ticket, work_seconds: float) -> None:
+        """`work_seconds` is the result of `RoundBudget.estimate_seconds`."""
+        if (log := self._find_log(ticket)) is None:
+            return
+        seconds = max(work_seconds, log.arrivals.budget.min_close_seconds)
+        log.extend_lease(hash(ticket.pseudonym), self._view.clock.get_time() + seconds)
+        if hash(ticket.pseudonym) not in log.assigned_keys:
             log.assigned_keys.add(hash(ticket.pseudonym))
             self._modify_group(log, ticket).assigned_count += 1
 
-    def record_update(self, ticket: Ticket) -> None:
+    def record_activity(self, ticket: Ticket) -> None:
+        """Call for each request with `ticket`."""
+        if log := self._find_log(ticket):
+            log.extend_lease(hash(ticket.pseudonym), self._view.clock.get_time())
+
+    def record_abort(self, ticket: Ticket) -> None:
+        if log := self._find_log(ticket):
+            log.lease_ages.pop(hash(ticket.pseudonym), None)
+
+    def time_body(self, ticket: Ticket, body: Body) -> TimedBody:
+        log, key = self._find_log(ticket), hash(ticket.pseudonym)
+        on_read = partial(log.extend_lease, key) if log else lambda _: None
+        return TimedBody(body, self._view.clock.get_time, on_read)
+
+    def record_update(self, ticket: Ticket, shard: Shard) -> None:
         """Call when an update is complete."""
         if log := self._find_log(ticket):
+            log.shards[ticket.shard_index] = shard
             self._add_seconds(log, ticket, self._view.clock.get_time() - log.arrivals.opened_at)
 
     def record_request(self, ticket: Ticket) -> None:
         """Call when an upload starts. After the close it is a late report.
 
-        A status request is none: it follows an earlier upload, and its time is that of a fault.
+        A status request is none: it says nothing of when the update is complete.
         """
+        self.record_activity(ticket)
         if (log := self._find_log(ticket)) and (log.is_closed or self._has_closed(ticket)):
             age_seconds = self._view.clock.get_time() - log.arrivals.opened_at
             self._add_seconds(log, ticket, estimate_late_arrival(age_seconds))
@@ -107,8 +153,10 @@ class ArrivalLog:
 
     def get_changes(self, job_id: str, sequence: int) -> ArrivalChanges:
         """Return the job's rounds that changed after `sequence`."""
-        logs = self._jobs.get(job_id, {}).values()
-        return ArrivalChanges(self._sequence, [x.arrivals for x in logs if x.sequence > sequence])
+        logs = list(self._jobs.get(job_id, {}).values())
+        status = logs[-1].get_status(self._view.clock.get_time()) if logs else None
+        rounds = [log.arrivals for log in logs if log.sequence > sequence]
+        return ArrivalChanges(self._sequence, rounds, status)
 
     def _find_log(self, ticket: Ticket) -> _RoundLog | None:
         log = self._jobs.get(ticket.job_id, {}).get(ticket.round_id)
@@ -121,6 +169,7 @@ class ArrivalLog:
     def _add_seconds(self, log: _RoundLog, ticket: Ticket, seconds: float) -> None:
         if hash(ticket.pseudonym) not in log.reported_keys:
             log.reported_keys.add(hash(ticket.pseudonym))
+            log.lease_ages.pop(hash(ticket.pseudonym), None)
             self._modify_group(log, ticket).seconds.append(round(max(0.0, seconds), 3))
 
     def _modify_group(self, log: _RoundLog, ticket: Ticket) -> GroupArrivals:
@@ -146,6 +195,7 @@ class ArrivalLog:
         if len(logs) > MAX_HISTORY_LENGTH:
             del logs[next(iter(logs))]
         for log in logs.values():
+            log.lease_ages.clear()
             if log.deadline < active.opened_at:
                 log.assigned_keys.clear()
                 log.reported_keys.clear()

@@ -35,6 +35,10 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
     ) -> RoundResult:
         """Download, train and upload. An exception in `train` aborts and then propagates."""
         train = self.other_jobs.get_function(assignment.entry_job_id, train)
+        with self._renew_lease(assignment):
+            return await self._run_assignment(assignment, train)
+
+    async def _run_assignment(self, assignment: Assignment, train: TrainingFunction) -> RoundResult:
         try:
             self.check_assignment(assignment)
             contents = [

@@ -1,7 +1,6 @@
-"""The leader's side of time budgets: it collects arrivals, chooses budgets and times the close."""
+"""The leader's side of time budgets: it collects arrivals and chooses budgets."""
 
 import asyncio
-import math
 from collections import deque
 
 import msgspec
@@ -14,30 +13,20 @@ from rookfl.core.devices.readiness import Member
 from rookfl.core.placement.impairment import remove_impaired_rounds
 from rookfl.core.records.budgets import (
     ArrivalChanges,
+    OpenRoundStatus,
     RoundArrivals,
     RoundBudget,
     merge_arrivals,
 )
 from rookfl.core.records.manifest import Manifest
-from rookfl.core.records.rounds import Round
-from rookfl.core.rounds.budget import MAX_HISTORY_LENGTH, choose_budget
-from rookfl.core.rounds.close_rule import (
-    Disturbance,
-    decide_without_arrivals,
-    is_close_due,
-    is_nearly_complete,
-)
+from rookfl.core.rounds.arrival_history import MAX_HISTORY_LENGTH
+from rookfl.core.rounds.budget import choose_budget
 from rookfl.core.rounds.downloads import add_copy_spacing, estimate_download_size
 from rookfl.core.rounds.jobs import Job
 from rookfl.node.peers.learning import GetArrivals
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.encodings import estimate_transfer_sizes
-from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
-
-# A round that stays open after its budget is checked again after this fraction of its age.
-_POLL_FRACTION = 0.02
-_MIN_POLL_SECONDS = 0.05
 
 
 class ArrivalCollector:
@@ -65,8 +54,9 @@ class ArrivalCollector:
     def start_collection(self) -> None:
         self._task_group.create_task(self.collect_arrivals())
 
-    async def collect_arrivals(self) -> set[str]:
-        """Return the instances that answered."""
+    async def collect_arrivals(self) -> dict[str, OpenRoundStatus | None]:
+        """Return the status of each instance that answered."""
+        statuses = {}
         replies = await call_aggregators(
             self._view,
             self._transport,
@@ -74,6 +64,7 @@ class ArrivalCollector:
         )
         for instance, reply in replies.items():
             changes = msgspec.msgpack.decode(reply, type=ArrivalChanges)
+            statuses[instance] = changes.status
             # The replies to concurrent calls can be reordered.
             if changes.sequence > self._sequences.get(instance, 0):
                 self._sequences[instance] = changes.sequence
@@ -87,11 +78,15 @@ class ArrivalCollector:
             self._impairment_times.append(self._view.clock.get_time())
         self._set_aside_instances = instances
         self.has_collected = True
-        return set(replies)
+        return statuses
 
     def get_round(self, round_id: int) -> RoundArrivals | None:
         parts = self._rounds.get(round_id)
         return merge_arrivals(list(parts.values())) if parts else None
+
+    def get_instances(self, round_id: int) -> set[str]:
+        """Return the aggregators that have observed a device of the round."""
+        return set(self._rounds.get(round_id, ()))
 
     def get_history(self) -> list[RoundArrivals]:
         """Leave out the rounds that an aggregator delayed before it was set aside."""
@@ -135,84 +130,3 @@ class BudgetPlanner:
             sizes = await asyncio.to_thread(estimate_transfer_sizes, job.config, blobs[digest])
             self._sizes = job.config, sizes
         return self._sizes[1]
-
-
-class BudgetMonitor:
-    """Decides when the open round closes."""
-
-    def __init__(self, view: ClusterView, collector: ArrivalCollector) -> None:
-        self._view = view
-        self._collector = collector
-        # A new leader's term also starts with an outage. None once a round has accounted for it.
-        self._outage_at: float | None = view.clock.get_time()
-        self._round_id = 0
-        self._epochs: list[int] = []
-        self._disturbance: Disturbance | None = None
-        self._disturbed_since: float | None = None
-        self._has_missed_reply = False
-        self._next_poll_at = 0.0
-
-    def record_outage(self) -> None:
-        """Call while etcd is unreachable, because aggregators may then refuse uploads."""
-        self._outage_at = self._view.clock.get_time()
-
-    def get_poll_seconds(self, active: Round) -> float:
-        """Return the time until the next moment at which `active` may be due."""
-        assert active.budget is not None
-        now = self._view.clock.get_time()
-        due_at = active.opened_at + active.budget.planned_close_seconds
-        if now >= due_at:
-            due_at = now + _POLL_FRACTION * (now - active.opened_at)
-        return max(min(due_at, active.deadline) - now, _MIN_POLL_SECONDS)
-
-    async def wait_for_imminent_close(self, active: Round) -> None:
-        """The next step would wait for a read, which across sites is too late by 0.1 to 0.3 s."""
-        assert active.budget is not None
-        due_at = active.opened_at + active.budget.planned_close_seconds
-        if 0 < (seconds := due_at - self._view.clock.get_time()) < 2 * self._view.poll_seconds:
-            await asyncio.sleep(seconds)
-
-    async def is_close_due(self, snapshot: Snapshot, job: Job, active: Round) -> bool:
-        assert active.budget is not None
-        now = self._view.clock.get_time()
-        age_seconds = math.inf if now >= active.deadline else now - active.opened_at
-        self._observe_shards(snapshot, job, active, now)
-        progress = snapshot.get_progress(job.job_id)
-        state = job.config, active.budget, active.invited_count, progress
-        is_complete = is_nearly_complete(active, progress.update_count, job.ended_rounds)
-        disturbance = None if is_complete else self._disturbance
-        is_due = decide_without_arrivals(*state, age_seconds, disturbance)
-        if is_due is not None or now < self._next_poll_at:
-            return bool(is_due)
-        self._next_poll_at = now + max(_MIN_POLL_SECONDS, _POLL_FRACTION * age_seconds) / 2
-        instances = await self._collector.collect_arrivals()
-        owners = {head.owner for head in snapshot.shard_heads[job.job_id]}
-        # An owner may have failed too recently for its heartbeat to have timed out.
-        if not (owners <= instances or self._has_missed_reply):
-            self._has_missed_reply = True
-            self._extend_disturbance(active, self._view.clock.get_time())
-            return False
-        arrivals = self._collector.get_round(active.round_id)
-        groups = arrivals.groups if arrivals else []
-        return is_close_due(*state, groups, age_seconds, disturbance)
-
-    def _observe_shards(self, snapshot: Snapshot, job: Job, active: Round, now: float) -> None:
-        heads = snapshot.shard_heads[job.job_id]
-        epochs = [head.epoch for head in heads]
-        if active.round_id != self._round_id:
-            self._round_id, self._has_missed_reply = active.round_id, False
-            self._epochs, self._disturbance, self._disturbed_since = epochs, None, None
-        is_disturbed = epochs != self._epochs or active.opened_at < (self._outage_at or 0.0)
-        self._epochs, self._outage_at = epochs, None
-        if is_disturbed or any(head.owner not in snapshot.live_nodes for head in heads):
-            self._extend_disturbance(active, now)
-        else:
-            self._disturbed_since = None
-
-    def _extend_disturbance(self, active: Round, now: float) -> None:
-        if self._disturbed_since is None:
-            # A failure is noticed one timeout after it has stalled the devices.
-            self._disturbed_since = now - self._view.timeout_seconds
-        earlier_seconds = self._disturbance.stall_seconds if self._disturbance else 0.0
-        stall_seconds = max(earlier_seconds, now - self._disturbed_since)
-        self._disturbance = Disturbance(now - active.opened_at, stall_seconds)

@@ -31,7 +31,7 @@ from rookfl.system.tasks import start_task
 _MIN_COHORT_SIZE = 1000
 # The budget omits the arrivals of the open round, which matters while the history is short.
 _MIN_VERSION = 3
-# The work starts this long before the planned close.
+# The work starts this long before the end of the budget.
 _LEAD_SECONDS = 1.5
 _MAX_AGE_SECONDS = 8.0
 # The result is discarded if a larger share of the members has reported since.
@@ -76,7 +76,7 @@ class EarlyClassifier:
             invited.evaluation_id
             or invited.invited_count < _MIN_COHORT_SIZE
             or job.latest.version < _MIN_VERSION
-            or now < active.opened_at + active.budget.planned_close_seconds - _LEAD_SECONDS
+            or now < active.opened_at + active.budget.seconds - _LEAD_SECONDS
             or self._inputs == (inputs := self._get_inputs(job, active.round_id))
         ):
             return

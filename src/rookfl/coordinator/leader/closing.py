@@ -4,7 +4,8 @@ import asyncio
 import logging
 from collections.abc import Sequence
 
-from rookfl.coordinator.leader.budgets import ArrivalCollector, BudgetMonitor
+from rookfl.coordinator.leader.budget_monitor import BudgetMonitor
+from rookfl.coordinator.leader.budgets import ArrivalCollector
 from rookfl.coordinator.leader.sum_protocols import ProtocolSelector, format_attempt_loss
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.records.budgets import RoundBudget

@@ -6,6 +6,7 @@ Reports are never stored. A new leader collects them again from the aggregators.
 import asyncio
 import math
 import statistics
+from collections.abc import Set
 
 import msgspec
 
@@ -16,12 +17,17 @@ from rookfl.core.devices.selection import Cohort
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import pipeline
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.leases import LEASE_FACTOR
 from rookfl.core.rounds.nodes import Node
 from rookfl.node.peers.selection import GetReadiness
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.storage.state.rounds import read_cohort
 from rookfl.storage.state.view import ClusterView
 
+# A member that has started its prefetch counts as active for at least this long.
+_MIN_LEASE_SECONDS = 6.0
+# With more, the others say too little about how long a first report takes.
+_MAX_UNREPORTED_SHARE = 0.75
 _READINESS_DECODER = msgspec.msgpack.Decoder(dict[int, Readiness])
 
 
@@ -36,6 +42,9 @@ class TrackedCohort:
         self.absent_since = math.inf
         # The local time since which it has reached the quorum.
         self.present_since = math.inf
+        # Without the members whose prefetch is overdue, or None while an aggregator is silent.
+        self.active_count: int | None = None
+        self.max_active_count = 0
         # By the aggregator's instance: its last reply.
         self.replies: dict[str, Readiness] = {}
         # By pseudonym: the instance of the aggregator with the member's latest status.
@@ -44,8 +53,8 @@ class TrackedCohort:
         self.impaired_instances: set[str] = set()
         # By pseudonym: the first of its holders, against which the member measured its link.
         self._first_holders: dict[bytes, str] = {}
-        # The members that have checked in since the invitation, and have not prefetched yet.
-        self._downloading_members: set[bytes] = set()
+        # The local time of the last status of each member that has one, and has not prefetched yet.
+        self._downloading_members: dict[bytes, float] = {}
         flags = cohort.decode_prefetch_flags()
         self._statuses = {
             pseudonym: MemberStatus()
@@ -54,7 +63,7 @@ class TrackedCohort:
         }
 
     def add_reply(self, instance: str, reply: Readiness) -> None:
-        self.replies[instance] = reply
+        self.replies[instance], now = reply, asyncio.get_running_loop().time()
         # A few devices that need float32 must not stand for the cohort.
         sizes = [item.prefetch_size for item in self.replies.values() if item.prefetch_size]
         self.prefetch_size = statistics.median_low(sizes or [0])
@@ -64,9 +73,9 @@ class TrackedCohort:
             if known and _rank_status(status) >= _rank_status(known):
                 self._statuses[pseudonym] = status
                 if status.has_prefetched:
-                    self._downloading_members.discard(pseudonym)
+                    self._downloading_members.pop(pseudonym, None)
                 else:
-                    self._downloading_members.add(pseudonym)
+                    self._downloading_members[pseudonym] = now
                 self.holders[pseudonym] = instance
                 self._first_holders.setdefault(pseudonym, instance)
 
@@ -75,6 +84,26 @@ class TrackedCohort:
 
     def count_downloading_members(self) -> int:
         return len(self._downloading_members)
+
+    def update_active_count(self, answered_instances: Set[str], now: float) -> None:
+        """The members of an aggregator that fails or takes no more work return to another one."""
+        if any(r.present_count and i not in answered_instances for i, r in self.replies.items()):
+            self.active_count = None
+            return
+        seconds = {
+            pseudonym: self.prefetch_size / report.download_bytes_per_second
+            for pseudonym in self._downloading_members
+            if (report := self._statuses[pseudonym].report)
+        }
+        # A member without a report has not finished the first sixteenth of its download.
+        default_seconds = max(seconds.values(), default=0.0) / LEASE_FACTOR
+        if len(self._downloading_members) - len(seconds) > _MAX_UNREPORTED_SHARE * len(self.strata):
+            default_seconds = math.inf
+        self.active_count = sum(reply.present_count for reply in self.replies.values()) + sum(
+            now < time + max(_MIN_LEASE_SECONDS, LEASE_FACTOR * seconds.get(key, default_seconds))
+            for key, time in self._downloading_members.items()
+        )
+        self.max_active_count = min(len(self.strata), max(self.max_active_count, self.active_count))
 
     def estimate_prefetch_seconds(self, config: JobConfig) -> float:
         distorted = self._find_distorted_members()
@@ -146,6 +175,7 @@ class CohortTracker:
         for round_ in job.invited_rounds:
             cohort = cohorts[round_.round_id]
             cohort.impaired_instances |= self._view.snapshot.set_aside_instances
+            cohort.update_active_count(replies.keys(), now)
             cohort.present_count = sum(
                 reply.present_count for key, reply in cohort.replies.items() if key in live_nodes
             )

@@ -17,6 +17,7 @@ from rookfl.coordinator.leader.candidates import CandidateCollector
 from rookfl.coordinator.leader.classification import EarlyClassifier
 from rookfl.coordinator.leader.closing import RoundCloser
 from rookfl.coordinator.leader.cohorts import CohortTracker
+from rookfl.coordinator.leader.departures import DepartureMonitor
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
 from rookfl.coordinator.leader.evaluation_task import EvaluationTask
@@ -80,6 +81,7 @@ class JobDriver:
         fleet = FleetCollector(view, transport)
         self._selector = CohortSelector(view, writer, self._collector, eligibility, cohorts, fleet)
         arrivals = ArrivalCollector(view, transport, task_group, job_id)
+        self._departures = DepartureMonitor(view, writer, cohorts, arrivals)
         budgets = BudgetPlanner(arrivals, replicator)
         self._plain_sum, self._masked_sum = PlainSum(), MaskedSum(view, key_holders, job_id)
         select_task, select_protocol = self._select_task, self._select_protocol
@@ -232,4 +234,5 @@ class JobDriver:
 
     async def _collect_reports(self, snapshot: Snapshot, job: Job) -> float:
         await self._cohorts.collect_reports(job)
+        await self._departures.cancel_departed_cohorts(job)
         return math.inf

@@ -1,6 +1,7 @@
 """The time budget of a round, and the observations that later budgets are derived from."""
 
 import enum
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -45,10 +46,11 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
 
     # The base of `Assignment.budget_seconds`. With None, every device does its full work.
     seconds: float | None = None
-    # What the ready reports ask for, and the budget before late reports have lengthened it.
+    # What the ready reports ask for.
     reported_seconds: float | None = None
+    # Equal to `seconds`. In format 5, late reports lengthened that.
     base_seconds: float | None = None
-    # The earliest close for the devices that follow a plan.
+    # How long the round waits for the devices that follow a plan, if it lacks their usual updates.
     planned_close_seconds: float = 0.0
     # The same for the other devices, or None if no recent round has measured them.
     unplanned_close_seconds: float | None = None
@@ -65,6 +67,11 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
     extension_seconds: float = 0.0
     # That of the round's plan.
     weight_quorum: int | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def min_close_seconds(self) -> float:
+        """A round stays open this long, unless every device has reported."""
+        return self.seconds or 0.0
 
     def assign_seconds(self, report: ReadyReport | None) -> float | None:
         """Return `seconds`, less the time of the unsampled bytes that the device's plan omits.
@@ -104,19 +111,25 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
         sizes = self.download_size, self.upload_size
         return plan_work(self.assign_seconds(report), report, *sizes, training, self.row_fractions)
 
-    def classify_device(self, config: JobConfig, member: Member) -> TimingClass:
-        if self.seconds is None or is_unplanned(member):
+    def classify_seconds(self, work_seconds: float) -> TimingClass:
+        """`work_seconds` is a result of `estimate_seconds`."""
+        if self.seconds is None or work_seconds == math.inf:
             return TimingClass.UNPLANNED
+        is_critical = work_seconds >= _CRITICAL_FRACTION * PLANNED_FRACTION * self.seconds
+        return TimingClass.CRITICAL if is_critical else TimingClass.EARLY
+
+    def estimate_seconds(self, config: JobConfig, member: Member) -> float:
+        """Return the time from the assignment to the update, or infinity without a plan."""
+        if self.seconds is None or is_unplanned(member):
+            return math.inf
         if (report := member.report) is None:
-            return TimingClass.CRITICAL
+            return self.seconds
         assert report.examples_per_second is not None
         work = self.plan_device_work(config, report)
         upload_size = work.row_fraction * self.upload_size
         upload_size += (1 - work.row_fraction) * (self.unsampled_size or 0)
         seconds = estimate_transfer_seconds(report, self.download_size, upload_size)
-        seconds += work.example_count / report.examples_per_second
-        is_critical = seconds >= _CRITICAL_FRACTION * PLANNED_FRACTION * self.seconds
-        return TimingClass.CRITICAL if is_critical else TimingClass.EARLY
+        return seconds + work.example_count / report.examples_per_second
 
 
 class GroupArrivals(Struct, array_like=True):
@@ -147,11 +160,22 @@ class RoundArrivals(Struct, array_like=True):
         return list(strata.values())
 
 
+class OpenRoundStatus(Struct, array_like=True):
+    """What one aggregator knows of the open round beyond the committed shard heads."""
+
+    round_id: int
+    # The devices that it knows of, which have not reported and whose lease has not ended.
+    working_count: int
+    # By the index of each shard that it owns: the epoch, and the updates in the running sum.
+    shard_counts: dict[int, tuple[int, int]]
+
+
 class ArrivalChanges(Struct, array_like=True):
     """An aggregator's rounds that have changed. The next request starts after `sequence`."""
 
     sequence: int
     rounds: list[RoundArrivals]
+    status: OpenRoundStatus | None = None
 
 
 class Convergence(Struct, frozen=True):

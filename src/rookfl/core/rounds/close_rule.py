@@ -8,7 +8,12 @@ from typing import NamedTuple
 from rookfl.core.config import JobConfig
 from rookfl.core.records.budgets import GroupArrivals, RoundBudget, TimingClass
 from rookfl.core.records.rounds import Phase, Progress, Round
-from rookfl.core.rounds.budget import MIN_UNPLANNED_SHARE, get_coverage_reduction
+from rookfl.core.rounds.arrival_history import (
+    CompletionRates,
+    get_coverage_reduction,
+    has_usual_updates,
+)
+from rookfl.core.rounds.budget import MIN_UNPLANNED_SHARE
 
 # A smaller group often has no update by chance. Smaller strata are pooled.
 _MIN_GROUP_SIZE = 100
@@ -101,7 +106,7 @@ def decide_without_arrivals(
         return progress.update_count >= config.goal_count
     if progress.update_count < config.quorum or config.close_tail_fraction == 0:
         return False
-    if age_seconds < _add_disturbance(budget.planned_close_seconds, disturbance):
+    if age_seconds < _add_disturbance(budget.min_close_seconds, disturbance):
         return False
     return None
 
@@ -114,17 +119,28 @@ def is_close_due(
     groups: Sequence[GroupArrivals],
     age_seconds: float,
     disturbance: Disturbance | None = None,
+    usual_rates: CompletionRates | None = None,
 ) -> bool:
-    """`progress` is committed, and `groups` are the arrivals in the first `age_seconds`."""
+    """`groups` are the arrivals in the first `age_seconds`.
+
+    `progress` has the reports that the loss of any one failure domain would leave.
+    """
     state = config, budget, invited_count, progress, age_seconds, disturbance
     if (is_due := decide_without_arrivals(*state)) is not None:
         return is_due
     if age_seconds >= config.deadline_seconds:
         return not _has_long_tail(_merge_groups(groups), age_seconds)
     assigned_count = sum(group.assigned_count for group in groups)
+    # A failed aggregator's assignments are unknown, so the counts would look complete.
+    is_complete = not disturbance and has_usual_updates(
+        groups, usual_rates or {}, budget.work_level
+    )
+    is_early = age_seconds < _add_disturbance(budget.planned_close_seconds, disturbance)
     if assigned_count == 0:
         # No aggregator has answered, so only the budget is known.
-        return budget.seconds is not None
+        return budget.seconds is not None and not is_early
+    if is_early and not is_complete:
+        return False
     min_size = min(_MIN_GROUP_SIZE, _MIN_GROUP_SHARE * assigned_count)
     for timing_class, limit in _MAX_TAIL_FRACTIONS.items():
         merged = _merge_groups(group for group in groups if group.timing_class is timing_class)

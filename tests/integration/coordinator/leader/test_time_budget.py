@@ -29,7 +29,7 @@ async def upload_late(job, phone, assignment):
     return await phone.send_upload(encode_values({"w": [1]}), assignment=assignment)
 
 
-async def test_round_closes_at_its_budget_and_refused_uploads_lengthen_a_later_one(create_job):
+async def test_round_closes_at_its_budget_and_refused_uploads_delay_a_later_close(create_job):
     job = await create_job(cohort_size=12, quorum=8, model={"w": [0]}, close_tail_fraction=0.2)
     rounds, late_uploads = [], []
     while len(rounds) < 8 and not (
@@ -48,4 +48,4 @@ async def test_round_closes_at_its_budget_and_refused_uploads_lengthen_a_later_o
     assert all(r.closed_at - r.opened_at >= r.budget.planned_close_seconds for r in rounds)
     assert rounds[0].budget.planned_close_seconds == rounds[0].budget.seconds == 2
     assert rounds[-1].budget.planned_close_seconds > LATE_SECONDS
-    assert rounds[-1].budget.seconds > rounds[0].budget.seconds
+    assert rounds[-1].budget.seconds == rounds[0].budget.seconds

@@ -88,10 +88,12 @@ internal class Round(
             state.deadline = computeDeadline(state, status)
         }
         val headers =
-            when {
-                isEvaluation -> writeScores(trainer)
-                descriptor != null -> writeMaskedDelta(trainer, descriptor)
-                else -> writeDelta(trainer)
+            session.renewLease(assignment) {
+                when {
+                    isEvaluation -> writeScores(trainer)
+                    descriptor != null -> writeMaskedDelta(trainer, descriptor)
+                    else -> writeDelta(trainer)
+                }
             }
         state.recordUpdate(headers ?: return abortAssignment())
         state.saveFields()

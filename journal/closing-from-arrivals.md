@@ -1,0 +1,59 @@
+# A round closes or fails by its own arrivals
+
+## Problem
+
+Three waits were measured on d4def0b.
+
+- After three slow rounds, the next three stayed open for 14 to 16 s, although 99% of their updates had come by 8 s. The [overrun](time-budget.md#late-reports) of earlier rounds set the earliest close, and lengthened the budget.
+- A round below its quorum waited for its deadline of 150 s, although its last update came at 13 s. At 40% dropout that is 1.7% of the rounds of 100 phones.
+- After half of a fleet left, no version appeared for over 80 s. Absent cohorts were cancelled only between rounds, after 10 s, and only below the quorum. A member that left during its prefetch counted as present until the deadline.
+
+## History gives counts, and only limits the time
+
+A late report is counted although it is refused, so the share of assigned devices that ever upload is known without censoring, and a delay does not change it.
+From the end of its budget, a round closes once it has the usual coverage of that share, overall and in each stratum, and its tail is quiet. Otherwise it waits for at most the time that history gives.
+The budget no longer takes a part of the overrun.
+
+`python -m experiments.time_budget timing --small`, with and without `--arm no-usual-counts`:
+
+| Fleet | Open seconds with history's time alone | With the counts | Counted in round 16; slow dialects |
+|---|---|---|---|
+| Healthy | 5.5 | 5.5 | 99.8; 99.7 in both |
+| Rounds 3 to 8 are twice as slow: rounds 9 to 13 | 9.8, 9.9, 9.4, 9.6, 5.5 | **5.6, 5.7, 5.4, 5.5, 5.5** | |
+| All are 1.5 times slower | 7.3 | 7.3 | 97.0; 92.0 in both |
+| All ignore the plan that they declare | 12.4 | 10.7 | 96.3; 80.1 before, and 93.8; 73.9 now |
+
+The last row is the cost: the round gets the coverage that the rule names, 93% at work level 0, without the margin that the time had.
+
+Rejected by reasoning:
+
+- **Scale the historical shape by the round's own median arrival.** That handles a uniform delay, but not one slow aggregator.
+- **Close before the budget.** It would also undo reports that an overload has slowed, but the budget is a promise to the device.
+- **Counts for devices without a plan.** Their coverage of 99.5% is below the noise of a count, so they keep the third slowest recent round. Slow rounds still lengthen those of private jobs and old apps.
+
+## Uncommitted updates
+
+The quorum had to be committed, so owners checkpointed often near the close. Each owner now reports its running sums. The leader adds them, less the uncommitted updates of the one failure domain that has most.
+So a failure between the close and the last checkpoint still leaves a quorum. The weight quorum and a secure job's slices are read from committed heads.
+
+## Leases
+
+A silent dropout and a slow device look alike, and a round that is abandoned while a quorum is still working breaks a promise. So "still working" had to become observable.
+
+- An assigned device holds a lease until 3 times the round's age at its planned upload, its last request or its last byte. Without a plan it lasts until the deadline.
+- The three clients send a status request at 2, 4, 8… times their budget. A punctual device sends none.
+- A round is closed, and so abandoned, once its updates and leases together are below the quorum. A few stragglers therefore cannot hold a hopeless round.
+- It waits at least 3 times its planned close, and 3 times the age at which any recent round had its quorum, late reports included. An app of d4def0b that is silent and over 3 times late thus costs attempts only until its first late reports arrive.
+- After a failover the leases are incomplete, and the round waits for its deadline as before.
+
+The first design doubled the wait after each abandoned attempt instead. When a fleet left, three hopeless rounds then took 100 s.
+Extra invitations into an open round were not built, because a cohort is fixed before its first ticket.
+
+In the state-machine tests, with a budget of 4.6 s and a deadline of 60 s, a missed quorum costs 14 s. A device that works for 55 s is counted in each of three ways.
+
+## Departures
+
+While any round is live, the leader cancels an invited cohort that has stayed for 1 s below three quarters of its peak, if its remaining members would miss the quorum at the usual completion rate.
+A member that is prefetching has a lease of 3 times its reported time. Nothing is cancelled while an aggregator that had members is silent, because those return.
+A replacement is exempt until a round has opened. Otherwise a fleet with a lastingly low completion rate would never have the failed attempt that enlarges its cohort.
+The earlier rule remains for the cases that this one leaves out.

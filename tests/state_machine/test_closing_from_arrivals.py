@@ -1,0 +1,120 @@
+"""A round closes or fails by its own arrivals, and a cohort that has left is replaced."""
+
+import asyncio
+
+import pytest
+
+from rookfl.aggregator.shards import shard
+from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds import pipeline
+from tests.state_machine.budgeted_fleet import (
+    BUDGETED_CONFIG,
+    COHORT_SIZE,
+    FINISHER_COUNT,
+    WORK_SECONDS,
+    PacedBody,
+    list_open_seconds,
+    run_fleet,
+)
+
+QUORUM = BUDGETED_CONFIG.quorum
+BUDGET_SECONDS = 4.6
+
+
+def test_missed_quorum_costs_three_budgets():
+    async def check_fleet(fleet):
+        fleet.get_finisher_count = lambda round_id: QUORUM - (round_id in (2, 3, 5))
+        rounds = (await fleet.wait_for_rounds(5))[:5]
+
+        assert [round_.update_count < QUORUM for round_ in rounds] == [0, 1, 1, 0, 1]
+        abandoned = [round_ for round_ in rounds if round_.phase is Phase.ABANDONED]
+        assert list_open_seconds(abandoned) == pytest.approx([3 * BUDGET_SECONDS] * 3, abs=1)
+
+    run_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("evidence", ["status requests", "slow upload", "no plan"])
+def test_round_without_its_quorum_waits_for_a_device_that_is_still_working(evidence):
+    async def check_fleet(fleet):
+        fleet.get_finisher_count = lambda round_id: QUORUM
+        fleet.sends_status_requests = evidence == "status requests"
+        if evidence == "slow upload":
+            fleet.create_body = lambda index: PacedBody(0.01 if index else 52)
+        else:
+            fleet.get_work_seconds = lambda round_id, index: WORK_SECONDS if index else 55
+        rounds = await fleet.wait_for_rounds(2)
+
+        assert [round_.phase for round_ in rounds] == [Phase.PUBLISHED] * 2
+        assert min(list_open_seconds(rounds)) > 54
+
+    run_fleet(check_fleet, can_prefetch=evidence != "no plan")
+
+
+def test_silent_late_devices_are_counted_after_one_abandoned_attempt():
+    async def check_fleet(fleet):
+        fleet.get_work_seconds = lambda round_id, index: 20
+        rounds = await fleet.wait_for_rounds(5)
+
+        assert [round_.update_count for round_ in rounds] == [0] + [FINISHER_COUNT] * 4
+
+    run_fleet(check_fleet)
+
+
+def test_slow_rounds_do_not_lengthen_the_healthy_ones_after_them():
+    async def check_fleet(fleet):
+        fleet.get_work_seconds = lambda round_id, index: WORK_SECONDS + 9 * (round_id <= 4)
+        rounds = await fleet.wait_for_rounds(7)
+
+        assert [round_.update_count for round_ in rounds] == [FINISHER_COUNT] * 7
+        assert rounds[4].budget.planned_close_seconds > 12
+        assert list_open_seconds(rounds[4:]) == pytest.approx([BUDGET_SECONDS] * 3, abs=0.3)
+
+    run_fleet(check_fleet)
+
+
+@pytest.mark.parametrize(("count", "is_committed"), [(FINISHER_COUNT, False), (QUORUM + 1, True)])
+def test_uncommitted_updates_count_if_the_quorum_survives_the_loss_of_a_domain(
+    monkeypatch, count, is_committed
+):
+    get_commit_delay = shard.get_commit_delay
+
+    def get_long_delay(state, now):
+        if state.is_urgent or not state.uncommitted_report_count:
+            return get_commit_delay(state, now)
+        return state.batch_started_at + 6 - now
+
+    async def check_fleet(fleet):
+        fleet.get_finisher_count = lambda round_id: count
+        rounds = await fleet.wait_for_rounds(2)
+
+        assert [round_.update_count for round_ in rounds] == [count] * 2
+        expected = WORK_SECONDS + 6 if is_committed else BUDGET_SECONDS
+        assert list_open_seconds(rounds) == pytest.approx([expected] * 2, abs=0.6)
+
+    monkeypatch.setattr(shard, "get_commit_delay", get_long_delay)
+    run_fleet(check_fleet)
+
+
+def test_cohorts_that_have_left_are_replaced_while_a_round_is_open(monkeypatch):
+    device_count = 10 * COHORT_SIZE
+
+    async def check_fleet(fleet):
+        hosts = fleet.environment.get_hosts("aggregator")
+        fleet.choose_url = lambda index: hosts[index % len(hosts)].name
+        await fleet.wait_for_rounds(3)
+        job = await fleet.wait_until(lambda job: job.active_round and len(job.invited_rounds) == 3)
+        await asyncio.sleep(1)
+        invited_ids = {round_.round_id for round_ in job.invited_rounds}
+        for index in range(device_count):
+            if index % 4:
+                fleet.disconnect_device(index)
+        left_at = asyncio.get_running_loop().time()
+        await fleet.wait_until(lambda j: not invited_ids & {r.round_id for r in j.live_rounds})
+        assert asyncio.get_running_loop().time() - left_at < 8
+
+        job = await fleet.wait_until(lambda job: job.latest.round_id > max(invited_ids))
+        assert asyncio.get_running_loop().time() - left_at < 20
+        assert {round_.phase for round_ in job.ended_rounds} == {Phase.PUBLISHED}
+
+    monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 20)
+    run_fleet(check_fleet, device_count=device_count)
