@@ -14,6 +14,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [round-gap](round-gap.md): Between two rounds: overlap every step, and let etcd confirm
 - [publication](publication.md): The fixed time of a round: from its close to the next round's first assignment
 - [multi-job-check-in](multi-job-check-in.md): One check-in for several jobs, and what check-ins cost
+- [portfolios](portfolios.md): One file for all jobs, and the most specific locale
 - [targeting](targeting.md): Targeting, arms and source versions
 
 ## Aggregation and transfers

@@ -8,6 +8,7 @@ import typer
 
 from rookfl.cli import (
     access,
+    apply,
     backup,
     demo,
     deployment,
@@ -52,6 +53,7 @@ app.command("coordinator")(start_coordinator)
 app.command("aggregator")(start_aggregator)
 app.command("key-holder")(start_key_holder)
 app.add_typer(job.app, name="job")
+app.command("apply")(apply.apply_portfolio)
 app.add_typer(evaluation_app, name="evaluation")
 app.add_typer(release.app, name="release")
 app.command("verify")(verify.verify_job)

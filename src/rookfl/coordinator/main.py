@@ -14,6 +14,7 @@ from rookfl.coordinator.access.routes import create_access_routes
 from rookfl.coordinator.address_guard import AddressGuard
 from rookfl.coordinator.api.administration import AdministrationRoutes
 from rookfl.coordinator.api.metrics import create_metrics_routes
+from rookfl.coordinator.api.portfolio import PortfolioPlanner
 from rookfl.coordinator.api.restore import RestoreRoutes
 from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.dashboard.history import VersionHistory
@@ -115,6 +116,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             web.get(READY_PATH, get_readiness),
             *OperatorRoutes(coordinator, monitoring.key_holders).create_routes(),
             *create_evaluation_routes(coordinator.view, coordinator.evaluations),
+            *PortfolioPlanner(coordinator).create_routes(),
             *AdministrationRoutes(runtime).create_routes(),
             *RestoreRoutes(runtime, coordinator.replicator).create_routes(),
             *create_access_routes(runtime.view),

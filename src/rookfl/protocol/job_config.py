@@ -31,6 +31,38 @@ def change_job_config(
     return msgspec.structs.replace(changed, **{key: getattr(config, key) for key in MANAGED_KEYS})
 
 
+def compute_changes(config: JobConfig, requested: JobConfig) -> dict[str, Any]:
+    """Return the merge patch with which `change_job_config` turns `config` into `requested`."""
+    before, after = (
+        {key: value for key, value in export_table(item).items() if key not in MANAGED_KEYS}
+        for item in (config, requested)
+    )
+    changes = _compute_patch(before, after)
+    if "kind" in changes.get("optimizer", ()):
+        changes["optimizer"] = after["optimizer"]
+    if "cohort_size" in changes:
+        # Otherwise a quorum that equals its default would follow the cohort.
+        changes["quorum"] = requested.quorum
+    return changes
+
+
+def export_table(config: JobConfig) -> dict[str, Any]:
+    return msgspec.json.decode(msgspec.json.encode(config), type=dict[str, Any])
+
+
+def _compute_patch(before: Mapping[str, Any], after: Mapping[str, Any]) -> dict[str, Any]:
+    patch: dict[str, Any] = {}
+    for key in {**before, **after}:
+        old, new = before.get(key), after.get(key)
+        if isinstance(old, dict) and isinstance(new, dict):
+            if changes := _compute_patch(old, new):
+                patch[key] = changes
+        # Devices can tell 1 from 1.0 and true.
+        elif old != new or type(old) is not type(new):
+            patch[key] = new
+    return patch
+
+
 def _normalize_share_keys(changes: Mapping[str, Any], source: str) -> Mapping[str, Any]:
     """The stored shares have normalized locales as their keys."""
     shares = changes.get("population_shares")

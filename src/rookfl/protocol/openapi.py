@@ -12,7 +12,7 @@ from rookfl.core.records.manifest import Manifest, VersionRecord
 from rookfl.core.records.outliers import OutlierCause
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Phase, Round
-from rookfl.protocol import access, device, metrics, operator
+from rookfl.protocol import access, device, metrics, operator, portfolio
 from rookfl.protocol import administration as admin
 from rookfl.protocol.errors import ErrorCode, ErrorReply
 from rookfl.protocol.evaluations import (
@@ -128,6 +128,9 @@ _OPERATOR_OPERATIONS = [
     _Operation("createJob", "put", operator.JOB_PATH, JobStatus, JobConfig),
     _Operation("getJob", "get", operator.JOB_PATH, JobStatus),
     _Operation("updateConfig", "patch", operator.CONFIG_PATH, JobStatus, Json, _KEY),
+    _Operation(
+        "planPortfolio", "post", portfolio.PLAN_PATH, list[portfolio.JobChange], portfolio.Portfolio
+    ),
     _Operation("pauseJob", "post", operator.PAUSE_PATH, JobStatus, None, _KEY),
     _Operation("resumeJob", "post", operator.RESUME_PATH, JobStatus, None, _KEY),
     _Operation("stopJob", "post", operator.STOP_PATH, JobStatus, None, _KEY),

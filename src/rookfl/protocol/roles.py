@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from rookfl.protocol import access, administration, evaluations, metrics, operator
+from rookfl.protocol import access, administration, evaluations, metrics, operator, portfolio
 from rookfl.protocol.access import OperatorRole
 
 
@@ -33,6 +33,7 @@ _RULES = {
     **{("GET", path): AccessRule("viewer") for path in _VIEWER_PATHS},
     ("PUT", operator.JOB_PATH): AccessRule("trainer", "job.create"),
     ("PATCH", operator.CONFIG_PATH): AccessRule("trainer", "job.update"),
+    ("POST", portfolio.PLAN_PATH): AccessRule("trainer"),
     ("POST", operator.PAUSE_PATH): AccessRule("trainer", "job.pause"),
     ("POST", operator.RESUME_PATH): AccessRule("trainer", "job.resume"),
     ("POST", operator.STOP_PATH): AccessRule("trainer", "job.stop"),

@@ -12,7 +12,15 @@ import pytest
 
 from rookfl.client import RefusalError, Response, TrainingResult
 from rookfl.cluster.archive import DirectoryArchive
-from rookfl.protocol import access, administration, device, evaluations, metrics, operator
+from rookfl.protocol import (
+    access,
+    administration,
+    device,
+    evaluations,
+    metrics,
+    operator,
+    portfolio,
+)
 from testkit.jobs import Job, create_config, encode_values, send_request
 from tests.integration.protocol.operations import DESCRIPTION, OPERATIONS
 
@@ -81,7 +89,7 @@ def test_description_is_valid_and_has_every_path():
     openapi_spec_validator.validate(DESCRIPTION)
     assert DESCRIPTION["paths"].keys() == {
         path
-        for module in (access, metrics, device, evaluations, operator, administration)
+        for module in (access, metrics, device, evaluations, operator, administration, portfolio)
         for name, path in vars(module).items()
         if name.endswith("_PATH")
     }
@@ -148,6 +156,7 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     with pytest.raises(RefusalError):
         await client.restore_job(job_id, administration.Restore(backup, "0" * 32))
     await client.remove_node("absent")
+    await client.plan_portfolio({f"{job_id}-new": create_config(2, 1)})
     await client.list_metrics(job_id)
     await client.get_parent_metrics(job_id, 1)
     await client.create_operator(job_id, "viewer")

@@ -11,7 +11,7 @@ from msgspec import structs
 
 from rookfl.client import OperatorClient
 from rookfl.cluster.local import LocalCluster
-from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
+from rookfl.coordinator.api.settings_checks import MAX_CONFIG_SIZE
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.config import MAX_COHORT_SIZE, MAX_SHARD_COUNT, JobConfig
 from rookfl.core.devices.selection import select_cohort

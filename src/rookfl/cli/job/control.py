@@ -59,14 +59,17 @@ async def create_job(
         job = await client.create_job(job_id, config)
         _print_warnings(list_warnings(config, job.latest.model_size))
     else:
-        content = _read_initial_model(model_file, config, "averaged_tensors" in table)
+        content = read_initial_model(model_file, config, "averaged_tensors" in table)
         job_id = _derive_job_id(model_file) if job_id is None else job_id
         job = await client.create_job(job_id, config, content)
     print_job(job, as_json)
     warn_of_full_disk(job)
 
 
-def _read_initial_model(model_file: Path, config: JobConfig, lists_averaged_tensors: bool) -> bytes:
+def read_initial_model(
+    model_file: Path, config: JobConfig, lists_averaged_tensors: bool, job_id: str = ""
+) -> bytes:
+    """Check the tensors' roles and print warnings, which name `job_id` unless it is empty."""
     from rookfl.client.model_files import read_model_file
     from rookfl.core.tensor_roles import (
         check_roles,
@@ -85,7 +88,8 @@ def _read_initial_model(model_file: Path, config: JobConfig, lists_averaged_tens
     warnings = list_warnings(config, 4 * count_parameters(get_schema(model)))
     if lists_averaged_tensors:
         warnings += list_unlisted_average_warnings(config, model, metadata)
-    _print_warnings(list_role_warnings(config, model, metadata) + warnings)
+    warnings = list_role_warnings(config, model, metadata) + warnings
+    _print_warnings([f"{job_id}: {text}" for text in warnings] if job_id else warnings)
     return content
 
 

@@ -32,6 +32,7 @@ from rookfl.protocol.evaluations import (
     VersionReference,
 )
 from rookfl.protocol.operator import JobStatus
+from rookfl.protocol.portfolio import PLAN_PATH, JobChange, Portfolio
 
 _POLL_INTERVAL_SECONDS = 0.1
 _OBSTACLE_INTERVAL_SECONDS = 2.0
@@ -59,6 +60,14 @@ class OperatorClient(VersionMethods, AdministrationMethods):
     async def update_config(self, job_id: str, changes: Mapping[str, object]) -> JobStatus:
         """Apply the JSON merge patch `changes` from the next round on. None restores a default."""
         return await self._send_command("PATCH", wire.CONFIG_PATH, job_id, changes)
+
+    async def plan_portfolio(self, configs: Mapping[str, JobConfig]) -> list[JobChange]:
+        """Return the steps that give each job its settings, in a valid order. Changes nothing."""
+        tables = {job_id: export_requested_config(config) for job_id, config in configs.items()}
+        headers, body = {"Content-Type": "application/json"}, encode_request(Portfolio(tables))
+        return await self._client.fetch_message(
+            "POST", PLAN_PATH, list[JobChange], self._retry_timeout_seconds, headers, body
+        )
 
     async def pause_job(self, job_id: str) -> JobStatus:
         """Open no more rounds until `resume_job`. The active round finishes."""

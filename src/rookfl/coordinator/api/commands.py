@@ -12,7 +12,6 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any, Literal
 
-import msgspec
 from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.dependencies import prepare_job_write
@@ -22,6 +21,12 @@ from rookfl.coordinator.api.model_age import (
     read_model_age,
     read_random_tensors,
 )
+from rookfl.coordinator.api.settings_checks import (
+    change_settings,
+    check_cluster_support,
+    check_new_job,
+    refuse_stopped_job,
+)
 from rookfl.coordinator.api.sources import check_live_settings
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
@@ -29,21 +34,11 @@ from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.coordinator.shard_fence import ShardFence
-from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.config import JobConfig, PluginConfig
 from rookfl.core.legacy.upgraded_jobs import has_model_metadata
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizers.plugins import check_plugin
-from rookfl.core.privacy.floor import PrivacyFloor, find_floor_violation
-from rookfl.core.privacy.rules import (
-    find_forbidden_change,
-    find_undeclared_start,
-)
-from rookfl.core.records.evaluation import find_unresolved_range
 from rookfl.core.records.manifest import decode_manifest
-from rookfl.core.records.migrations import (
-    check_config_format,
-)
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.releases import skip_release_numbers
 from rookfl.core.rounds import guard, transitions
@@ -53,13 +48,11 @@ from rookfl.core.tensor_roles import ROLE_SETTINGS, check_changed_roles
 from rookfl.core.tensor_ties import TIE_SETTINGS
 from rookfl.core.versions.publication import Publication, create_initial_version, derive_rollback
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
-from rookfl.protocol.job_config import change_job_config
 from rookfl.storage.state import records
 from rookfl.storage.state.fleet_summaries import FleetSummary, encode_summary
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.versions import format_record_key
 from rookfl.storage.state.view import ClusterView
-from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import (
     InvalidModelError,
     Metadata,
@@ -71,9 +64,6 @@ from rookfl.tensors import (
 )
 
 logger = logging.getLogger(__name__)
-
-# Every transition of a round writes the configuration.
-MAX_CONFIG_SIZE = 16 * 1024
 
 _IDEMPOTENCY_KEY_COUNT = 8
 _MAX_ATTEMPT_COUNT = 10
@@ -108,15 +98,8 @@ class JobCommands:
     ) -> None:
         """Publish version 0, or succeed if the job exists with this model and these settings."""
         snapshot = await self._view.read()
-        _check_config(config, snapshot.privacy_floor)
-        heartbeats = snapshot.heartbeats.values()
-        if config.secure_aggregation and not any(item.has_key_holders for item in heartbeats):
-            raise RefusalError(
-                ErrorCode.INVALID_CONFIG,
-                "[secure_aggregation] needs key holders, and the coordinators' node files list "
-                "none; see `rookfl cluster init --key-holders` or key_holders in the inventory",
-            )
-        await self._check_plugin(config)
+        check_cluster_support(snapshot, config)
+        await self.check_optimizer(config)
         try:
             publication = await asyncio.to_thread(
                 create_initial_version, job_id, config, model, metadata, model_age
@@ -127,7 +110,7 @@ class JobCommands:
         if reason := snapshot.unreadable_jobs.get(job_id):
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists, but {reason}")
         if job_id not in snapshot.jobs:
-            _check_new_job(config)
+            check_new_job(config)
             check_upgraded(snapshot)
             if reason := self._replicator.find_disk_shortage(config, publication.record.model_size):
                 raise UnavailableError(reason)
@@ -203,40 +186,11 @@ class JobCommands:
 
     async def update_config(self, job_id: str, key: str, changes: Mapping[str, Any]) -> None:
         def change(job: Job) -> Job:
-            _refuse_stopped_job(job)
-            try:
-                config = change_job_config(job.next_config or job.config, changes)
-                check_config_format(config)
-            except (ConfigError, ValueError) as error:
-                raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
-            _check_config(config, self._view.snapshot.privacy_floor)
-            if "metrics" in changes and (reason := find_unresolved_range(config)):
-                raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-            if reason := find_forbidden_change(job.config, config):
-                raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-            # An earlier release may have accepted the job with such settings.
-            for find_violation in (find_undeclared_start, find_precision_violation):
-                if (reason := find_violation(config)) and not find_violation(job.config):
-                    raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-            if config.max_version and job.numbering.is_skipped(config.max_version):
-                message = (
-                    f"max_version is {config.max_version}, which a restore has skipped; "
-                    f"add the number of further rounds to the latest version, {job.latest.version}"
-                )
-                raise RefusalError(ErrorCode.INVALID_CONFIG, message)
-            if config.source != job.config.source:
-                message = "source is fixed at creation, because it describes version 0"
-                raise RefusalError(ErrorCode.INVALID_CONFIG, message)
-            if config.control_variates != job.config.control_variates:
-                message = "control_variates is fixed at creation, because it adds tensors"
-                raise RefusalError(ErrorCode.INVALID_CONFIG, message)
-            return structs.replace(job, next_config=None if config == job.config else config)
+            return change_settings(job, changes, self._view.snapshot.privacy_floor)
 
         job, command = await self._view.read_job(job_id), identify_command(key, "update", changes)
         if not await self.is_applied(job, command):
-            await self._check_plugin(change(job).next_config or job.config)
-            if changes.keys() & _TENSOR_SETTINGS:
-                await self._check_roles(change(job))
+            await self.check_update(change(job), changes)
 
         def apply_checked_change(current: Job) -> Job:
             if changes.keys() & _TENSOR_SETTINGS and _get_role_inputs(current) != _get_role_inputs(
@@ -259,7 +213,7 @@ class JobCommands:
         job, command = await self._view.read_job(job_id), identify_command(key, "rollback", version)
         if await self.is_applied(job, command):
             return
-        _refuse_stopped_job(job)
+        refuse_stopped_job(job)
         restored = await self._replicator.versions.read_version(job, version)
         if restored.is_lost:
             raise RefusalError(ErrorCode.NOT_FOUND, f"version {version} was lost in a restore")
@@ -286,7 +240,7 @@ class JobCommands:
         )
 
         def change(job: Job) -> Job:
-            _refuse_stopped_job(job)
+            refuse_stopped_job(job)
             if job.salt != salt:
                 raise UnavailableError(f"job {job_id!r} was replaced meanwhile")
             if job.latest != parent:
@@ -305,6 +259,12 @@ class JobCommands:
 
         description = f"version {parent.version + 1} restores version {version}"
         await self.commit_change(job_id, command, description, change, publication)
+
+    async def check_update(self, job: Job, changes: Mapping[str, Any]) -> None:
+        """Run the checks that need the plugin or the model. `job` includes `changes`."""
+        await self.check_optimizer(job.next_config or job.config)
+        if changes.keys() & _TENSOR_SETTINGS:
+            await self._check_roles(job)
 
     async def _check_roles(self, job: Job) -> None:
         blob_id = job.create_blob_id(job.latest.version, job.latest.model_digest)
@@ -325,7 +285,7 @@ class JobCommands:
             await self._view.read()
         return is_stored
 
-    async def _check_plugin(self, config: JobConfig) -> None:
+    async def check_optimizer(self, config: JobConfig) -> None:
         if isinstance(optimizer := config.optimizer, PluginConfig):
             with contextlib.closing(PluginProcess(self._plugin_timeout_seconds)) as process:
                 try:
@@ -387,25 +347,5 @@ class JobCommands:
         raise UnavailableError(f"job {job_id!r} changed during each attempt to update it")
 
 
-def _check_new_job(config: JobConfig) -> None:
-    """These checks omit a repeated request, whose job an earlier release may have accepted."""
-    for find_violation in (find_undeclared_start, find_precision_violation, find_unresolved_range):
-        if reason := find_violation(config):
-            raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-
-
 def _get_role_inputs(job: Job) -> list[object]:
     return [job.salt, *(getattr(job.next_config or job.config, key) for key in _TENSOR_SETTINGS)]
-
-
-def _refuse_stopped_job(job: Job) -> None:
-    if job.state == "stopped":
-        raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job.job_id!r} is stopped")
-
-
-def _check_config(config: JobConfig, floor: PrivacyFloor) -> None:
-    if reason := find_floor_violation(config, *floor):
-        raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-    if (size := len(msgspec.json.encode(config))) > MAX_CONFIG_SIZE:
-        message = f"config has {size} bytes; the limit is {MAX_CONFIG_SIZE}"
-        raise RefusalError(ErrorCode.OVERSIZED_BODY, message)

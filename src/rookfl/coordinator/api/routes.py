@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import aiohttp
 from aiohttp import web
 
-from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
+from rookfl.coordinator.api.settings_checks import MAX_CONFIG_SIZE
 from rookfl.coordinator.api.sources import check_live_settings, load_source_model
 from rookfl.coordinator.dashboard.routes import OPERATOR_KEY, ROLE_KEY
 from rookfl.coordinator.releases.restoration import read_blob_unless_lost
@@ -274,8 +274,10 @@ class OperatorRoutes:
         return job, (await self._recoveries[key].read_versions(version, 1))[0]
 
 
-async def read_message(request: web.Request, message_type: type[Message]) -> Message:
-    content = await request.clone(client_max_size=MAX_CONFIG_SIZE).read()
+async def read_message(
+    request: web.Request, message_type: type[Message], max_size: int = MAX_CONFIG_SIZE
+) -> Message:
+    content = await request.clone(client_max_size=max_size).read()
     return decode_message(content, message_type, "the body")
 
 

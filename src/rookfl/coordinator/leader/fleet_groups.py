@@ -49,12 +49,14 @@ def describe_fleet(
     routed_jobs, router = list_routed_jobs(jobs.values(), job.job_id), routing.JobRouter()
     for routed in routed_jobs:
         router.update_routes(routed.job_id, None, routed)
-    devices = []
+    devices, is_overridden = [], routing.create_override_filter(jobs.values(), job)
     for rank, item, weight in _merge_entry_sample(job, check_ins, entry_check_ins or {}):
         # The summary has no device IDs. Arms are random, so any other random string serves as one.
         device_id, request, routed = str(rank), item.request, job
         if item.names_job:
             routed = jobs[router.route_check_in(job.job_id, device_id, request)[0]]
+        elif is_overridden(device_id, request):
+            continue
         is_outside = routing.is_outside_sample(job, routed, routed_jobs, device_id, request)
         if is_outside and not routed.is_secure and routing.is_same_experiment(job, routed):
             # No device of that arm evaluates, so only the job's own arm can represent it.

@@ -73,6 +73,16 @@ def list_language_ranges(declared: str) -> frozenset[str]:
     return frozenset({get_language(locale), locale, f"{subtags.language}-{script}"})
 
 
+def get_specificity(language_range: str) -> int:
+    """Return 0 for a normalized language, 1 with a script, and 2 with a region.
+
+    The results of `list_language_ranges` for one locale all differ in it.
+    """
+    if not (suffix := language_range.partition("-")[2]):
+        return 0
+    return 1 if len(suffix) == 4 else 2
+
+
 def _parse_subtags(declared: str) -> _Subtags:
     # Devices import this module for its pattern, and do not need the locale data.
     from langcodes import Language

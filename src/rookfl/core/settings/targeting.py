@@ -149,12 +149,16 @@ def covers_targeting(conditions: TargetingConfig, targeting: TargetingConfig | N
 
 
 def find_conflict(first: TargetingConfig, second: TargetingConfig) -> str | None:
-    """Return the experiment or entry job in which one device could match both, if there is one."""
+    """Return the experiment or entry job in which one device could belong to both, if any.
+
+    Among an entry job's routes, the most specific locale wins. That would bias an experiment.
+    """
     if _excludes_devices(first, second) or _excludes_devices(second, first):
         return None
     if first.experiment and first.experiment == second.experiment:
         return f"experiment {first.experiment!r}"
-    if first.entry_job and first.entry_job == second.entry_job:
+    is_ordered = first.locales and second.locales and {*first.locales}.isdisjoint(second.locales)
+    if first.entry_job and first.entry_job == second.entry_job and not is_ordered:
         return f"entry_job {first.entry_job!r}"
     return None
 

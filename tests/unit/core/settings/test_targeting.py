@@ -102,7 +102,7 @@ def test_percentile_never_changes_between_releases():
     assert compute_percentile("rate", "device-0") == 83.81242372561246
 
 
-def test_no_device_matches_two_jobs_without_a_conflict():
+def test_no_device_belongs_to_two_jobs_without_a_conflict():
     random = Random(0)
     choices = [
         [{"locales": value} for value in (("en",), ("en-US",), ("en-GB", "hi"))]
@@ -127,7 +127,11 @@ def test_no_device_matches_two_jobs_without_a_conflict():
         indices = {i for i, device in enumerate(devices) if is_targeted(targeting, *device)}
         populations.append((targeting, indices))
     for (first, first_indices), (second, second_indices) in itertools.permutations(populations, 2):
-        assert bool(find_conflict(first, second)) == bool(first_indices & second_indices)
+        # Among routes with different locales the most specific wins, except in one experiment.
+        is_ordered = first.locales and second.locales and not {*first.locales} & {*second.locales}
+        is_exempt = is_ordered and not (first.experiment and first.experiment == second.experiment)
+        has_conflict = bool(first_indices & second_indices) and not is_exempt
+        assert bool(find_conflict(first, second)) == has_conflict
 
 
 @pytest.mark.parametrize(

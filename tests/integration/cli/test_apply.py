@@ -1,0 +1,108 @@
+"""`rookfl apply` on a real cluster."""
+
+import json
+import re
+import secrets
+from pathlib import Path
+
+import pytest
+
+from testkit.clusters import create_operator
+from testkit.deployment import run_rookfl
+from testkit.jobs import INITIAL_MODEL, encode_values
+
+GUIDE = Path(__file__).parents[3] / "docs/portfolios.md"
+
+
+class Portfolio:
+    """Replaces `@` in a file by a prefix, because other tests share the cluster."""
+
+    def __init__(self, cluster, operator, directory):
+        self.cluster, self.operator = cluster, operator
+        self.path, self.prefix = directory / "portfolio.toml", f"p{secrets.token_hex(3)}-"
+        (directory / "model.safetensors").write_bytes(encode_values(INITIAL_MODEL))
+        example = re.search(r"```toml\n(.*?)```", GUIDE.read_text(), re.DOTALL)[1]
+        self.example = example.replace("[jobs.", "[jobs.@").replace('"keyboard"', '"@keyboard"')
+
+    async def apply_text(self, text, *arguments, expected_code=0):
+        self.path.write_text(text.replace("@", self.prefix))
+        command = "apply", str(self.path), f"--cluster={self.cluster.directory}", *arguments
+        return (await run_rookfl(*command, expected_code=expected_code)).replace(self.prefix, "")
+
+    async def read_configs(self):
+        return {
+            job.job_id.removeprefix(self.prefix): job.next_config or job.config
+            for job in await self.operator.list_jobs()
+            if job.job_id.startswith(self.prefix)
+        }
+
+
+@pytest.fixture
+async def portfolio(cluster, transport, tmp_path):
+    portfolio = Portfolio(cluster, create_operator(cluster, transport), tmp_path)
+    yield portfolio
+    for name in await portfolio.read_configs():
+        await portfolio.operator.stop_job(portfolio.prefix + name)
+
+
+async def test_file_creates_and_updates_jobs_and_deletes_none(portfolio):
+    output = await portfolio.apply_text(portfolio.example, "--dry-run")
+    assert re.findall(r"^create +(\S+)", output, re.MULTILINE) == ["keyboard", "en", "en-gb"]
+    assert await portfolio.read_configs() == {}
+
+    await portfolio.apply_text(portfolio.example)
+    configs = await portfolio.read_configs()
+    sizes = {name: config.cohort_size for name, config in configs.items()}
+    assert sizes == {"keyboard": 600, "en": 6000, "en-gb": 600}
+    (portfolio.path.parent / "model.safetensors").unlink()
+    assert (await portfolio.apply_text(portfolio.example)).split()[::2] == ["unchanged"] * 3
+
+    # The new job takes a locale that a job later in the file gives up.
+    text = """
+        [defaults]
+        cohort_size = 600
+        targeting.entry_job = "@keyboard"
+        [jobs.@british]
+        source = { job_id = "@en", version = 0 }
+        targeting.locales = ["en-GB"]
+        [jobs.@en-gb]
+        targeting.locales = ["en-IE"]
+        [jobs.@en]
+        targeting.locales = ["en"]
+    """
+    output = await portfolio.apply_text(text, "--dry-run")
+    assert 'targeting.locales: ["en-gb"] -> ["en-ie"]' in output
+    assert "priority: 30 -> 10" in output
+    assert await portfolio.read_configs() == configs
+
+    await portfolio.operator.pause_job(portfolio.prefix + "en")
+    await portfolio.apply_text(text)
+    changed = await portfolio.read_configs()
+    assert changed["keyboard"] == configs["keyboard"]
+    assert (changed["en"].cohort_size, changed["en"].quorum) == (600, 300)
+    assert changed["british"].targeting.locales == ("en-gb",)
+    assert (await portfolio.operator.get_job(portfolio.prefix + "en")).state == "paused"
+    steps = json.loads(await portfolio.apply_text(text, "--json"))
+    assert [(step["is_new"], step["changes"]) for step in steps] == [(False, {})] * 3
+
+
+async def test_invalid_last_job_changes_nothing(portfolio):
+    await portfolio.apply_text(portfolio.example)
+    configs = await portfolio.read_configs()
+    (portfolio.path.parent / "damaged.safetensors").write_bytes(b"damaged")
+    valid_change = portfolio.example.replace("priority = 30", "priority = 31")
+    new_job = '[jobs.@de]\ntargeting.locales = ["de"]\n'
+    exchange = valid_change.replace('["en"]', "X").replace('["en-GB"]', '["en"]')
+    for text, expected in [
+        (valid_change + "control_variates = true", "jobs.en-gb: control_variates is fixed"),
+        (valid_change + 'frozen_tensors = ["absent"]', "jobs.en-gb: no tensor matches"),
+        (valid_change + '[jobs.@de]\ntargeting.locales = ["en"]', "targeting overlaps"),
+        (valid_change + new_job + 'targeting.entry_job = "absent"', "jobs.de: targeting.entry_job"),
+        (valid_change + new_job + 'initial_model = "absent"', "jobs.de: initial_model"),
+        (valid_change + new_job + 'initial_model = "damaged.safetensors"', "jobs.de: initial_m"),
+        (valid_change + new_job + 'source = {job_id = "@en", version = 9}', "jobs.de: "),
+        (valid_change + new_job + "secure_aggregation = {}", "needs key holders"),
+        (exchange.replace("X", '["en-GB"]'), "the jobs en, en-gb needs what another"),
+    ]:
+        assert expected in await portfolio.apply_text(text, expected_code=1)
+        assert await portfolio.read_configs() == configs
