@@ -114,7 +114,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         )
         routes = [
             web.get(READY_PATH, get_readiness),
-            *OperatorRoutes(coordinator, monitoring.key_holders).create_routes(),
+            *OperatorRoutes(coordinator, monitoring.key_holders, history).create_routes(),
             *create_evaluation_routes(coordinator.view, coordinator.evaluations),
             *PortfolioPlanner(coordinator).create_routes(),
             *AdministrationRoutes(runtime).create_routes(),

@@ -122,6 +122,33 @@ class DiskForecast(Struct, frozen=True):
     seconds_until_full: int | None
 
 
+class JobSummary(Struct, frozen=True):
+    """A job's row in `rookfl job list` and on the dashboard. What it lacks is None."""
+
+    # Its `state`, or why a job needs attention: "regressed", "failing" or "waiting".
+    status: str
+    reason: str | None = None
+    version: int | None = None
+    # The median of the recent intervals between publications.
+    seconds_per_round: float | None = None
+    # The devices' mean for the version before the latest, if the reader may see it.
+    accuracy: float | None = None
+    # The newest served release of one of its versions, or else of its own.
+    release: int | None = None
+    spent_epsilon: float | None = None
+
+    def format_values(self) -> dict[str, str]:
+        """Return the text of each column after the status, by its label."""
+        columns = {
+            "Version": (self.version, "d"),
+            "Seconds per round": (self.seconds_per_round, ".1f"),
+            "Accuracy": (self.accuracy, ".4g"),
+            "Release": (self.release, "d"),
+            "Epsilon": (self.spent_epsilon, ".3g"),
+        }
+        return {k: "-" if v is None else format(v, spec) for k, (v, spec) in columns.items()}
+
+
 class JobStatus(Struct, frozen=True):
     job_id: str
     config: JobConfig
@@ -160,6 +187,8 @@ class JobStatus(Struct, frozen=True):
     version_gaps: VersionGaps = ()
     # The name of the live coordinator that runs the job's rounds.
     leader: str | None = None
+    # Only in the list of all jobs.
+    summary: JobSummary | None = None
 
     @property
     def numbering(self) -> VersionNumbering:

@@ -27,7 +27,13 @@ from rookfl.core.settings.privacy import format_budget
 from rookfl.core.settings.source import describe_source
 from rookfl.core.settings.targeting import describe_targeting
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.protocol.operator import DISK_WARNING_SECONDS, DiskForecast, JobStatus, format_unix_time
+from rookfl.protocol.operator import (
+    DISK_WARNING_SECONDS,
+    DiskForecast,
+    JobStatus,
+    JobSummary,
+    format_unix_time,
+)
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -39,15 +45,28 @@ _PRINTED_ROUND_COUNT = 10
 
 @operator_command
 async def list_jobs(client: "OperatorClient", as_json: JsonOption = False) -> None:
-    """List every job with its latest version."""
+    """List every job with its version, speed, accuracy, release, epsilon and state."""
     jobs = await client.list_jobs()
     if as_json:
         print_json(jobs)
         return
     unreadable_jobs = (await client.get_cluster()).unreadable_jobs
-    rows = [(job.job_id, str(job.latest.version), _format_state(job)) for job in jobs]
-    rows += [(job_id, "unknown", f"blocked: {text}") for job_id, text in unreadable_jobs.items()]
-    print_table(["JOB", "VERSION", "STATE"], rows)
+    summaries = {
+        # A coordinator of the previous release sends none.
+        job.job_id: job.summary or JobSummary(job.state, job.blocked_reason, job.latest.version)
+        for job in jobs
+    }
+    summaries |= {job_id: JobSummary("blocked", text) for job_id, text in unreadable_jobs.items()}
+    labels = (label.upper().replace(" ", "_") for label in JobSummary("").format_values())
+    rows = (
+        (
+            job_id,
+            *item.format_values().values(),
+            ": ".join(filter(None, [item.status, item.reason])),
+        )
+        for job_id, item in sorted(summaries.items())
+    )
+    print_table(["JOB", *labels, "STATE"], rows)
 
 
 @operator_command

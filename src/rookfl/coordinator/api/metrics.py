@@ -2,12 +2,11 @@
 
 import asyncio
 
-import msgspec
 from aiohttp import web
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.precision import list_precision_warnings
-from rookfl.core.records.evaluation import Evaluation, format_invalid_values
+from rookfl.core.records.evaluation import decode_evaluation, format_invalid_values
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.node.http import create_json_response, parse_query
 from rookfl.node.listener import parse_integer
@@ -15,10 +14,6 @@ from rookfl.protocol import metrics
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.metrics import MetricRow
 from rookfl.storage.state.view import ClusterView
-
-
-class _ManifestMetrics(msgspec.Struct):
-    evaluation: Evaluation = msgspec.field(default_factory=dict)
 
 
 def create_metrics_routes(view: ClusterView, replicator: BlobReplicator) -> list[web.RouteDef]:
@@ -75,6 +70,6 @@ def _decode_rows(job_id: str, record: VersionRecord, manifest: bytes) -> list[Me
             group.mean,
             bool(summary.is_uncorrected),
         )
-        for name, summary in msgspec.json.decode(manifest, type=_ManifestMetrics).evaluation.items()
+        for name, summary in decode_evaluation(manifest).items()
         for stratum, group in [(metrics.OVERALL_STRATUM, summary), *summary.strata.items()]
     ]

@@ -12,7 +12,9 @@ from aiohttp import web
 
 from rookfl.coordinator.api.settings_checks import MAX_CONFIG_SIZE
 from rookfl.coordinator.api.sources import check_live_settings, load_source_model
+from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.routes import OPERATOR_KEY, ROLE_KEY
+from rookfl.coordinator.dashboard.summaries import summarize_jobs
 from rookfl.coordinator.releases.restoration import read_blob_unless_lost
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.records.manifest import VersionRecord
@@ -45,7 +47,10 @@ Message = TypeVar("Message")
 
 
 class OperatorRoutes:
-    def __init__(self, coordinator: Coordinator, key_holders: KeyHolderMonitor) -> None:
+    def __init__(
+        self, coordinator: Coordinator, key_holders: KeyHolderMonitor, history: VersionHistory
+    ) -> None:
+        self._history = history
         self._key_holders = key_holders
         self._coordinator = coordinator
         self._commands = coordinator.commands
@@ -109,7 +114,12 @@ class OperatorRoutes:
 
     async def _get_jobs(self, request: web.Request) -> web.Response:
         snapshot = await self._read_snapshot()
-        return create_json_response(await self._get_statuses(request, list(snapshot.jobs.values())))
+        statuses = await self._get_statuses(request, list(snapshot.jobs.values()))
+        now = self._view.clock.get_time()
+        summaries = await summarize_jobs(snapshot, self._history, request[ROLE_KEY], now)
+        return create_json_response(
+            [status | {"summary": summaries[status["job_id"]]} for status in statuses]
+        )
 
     async def _put_job(self, request: web.Request) -> web.Response:
         job_id = operator.parse_job_id(request.match_info["job_id"])

@@ -13,7 +13,7 @@ from async_lru import alru_cache
 from msgspec import Raw, Struct
 
 from rookfl.coordinator.dashboard.series import summarize_version
-from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.records.evaluation import Evaluation, decode_evaluation
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.rounds.jobs import Job
@@ -87,6 +87,8 @@ class VersionHistory:
         self._requested: asyncio.Queue[str] = asyncio.Queue()
         self._pending_job_ids: set[str] = set()
         self._load_details = alru_cache(_CACHE_SIZE)(self._read_details)
+        # By job ID: the digest of its latest manifest, and that manifest's accuracy.
+        self._accuracies: dict[str, tuple[str, float | None]] = {}
         view.events.job_listeners.append(self._discard_history)
 
     def get_series(self, job: Job, series_id: str, offset: int) -> SeriesPage:
@@ -114,6 +116,17 @@ class VersionHistory:
                 return await self._load_details(job.create_blob_id(version, digest))
         return None
 
+    async def load_latest_accuracy(self, job: Job) -> float | None:
+        digest, accuracy = self._accuracies.get(job.job_id, ("", None))
+        if digest != job.latest.manifest_digest:
+            blob_id = job.create_blob_id(job.latest.version, job.latest.manifest_digest)
+            # Until this coordinator has the manifest, the previous value applies.
+            if content := await asyncio.to_thread(self._store.read_blob, blob_id):
+                summary = decode_evaluation(content).get("accuracy")
+                accuracy = summary.mean if summary else None
+                self._accuracies[job.job_id] = blob_id.digest, accuracy
+        return accuracy
+
     async def run(self) -> None:
         while True:
             job_id = await self._requested.get()
@@ -128,6 +141,7 @@ class VersionHistory:
     def _discard_history(self, job_id: str, before: Job | None, after: Job | None) -> None:
         if not (before and after and before.first_manifest_version == after.first_manifest_version):
             self._jobs.pop(job_id, None)
+            self._accuracies.pop(job_id, None)
 
     async def _read_summaries(self, job: Job, history: _JobHistory) -> None:
         if len(history.summaries) > _MAX_SUMMARY_COUNT:

@@ -22,6 +22,7 @@ from rookfl.coordinator.dashboard.history import SeriesPage, VersionHistory
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
 from rookfl.coordinator.dashboard.series import compute_group_means
 from rookfl.coordinator.dashboard.strata import list_strata
+from rookfl.coordinator.dashboard.summaries import summarize_jobs
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.core.devices.selection import BUILT_IN_ATTRIBUTES
 from rookfl.core.quality.gate import list_gate_failures
@@ -155,6 +156,7 @@ class DashboardPage:
             now=now,
             events=sorted(monitor.store.events.items(), key=lambda item: -item[1].unix_time),
             jobs=jobs,
+            summaries=await summarize_jobs(snapshot, self._history, role or "monitoring", now),
             health=health,
             job=job,
             role=role,

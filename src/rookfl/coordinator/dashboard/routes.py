@@ -19,7 +19,13 @@ SERIES_PATH = "/dashboard/series"
 ROLE_KEY = web.RequestKey[OperatorRole]("role")
 OPERATOR_KEY = web.RequestKey[str]("operator")
 
-_SCRIPTS = ("dashboard.js", "charts.js", "vendor/chart.umd.min.js", "vendor/idiomorph.min.js")
+_SCRIPTS = (
+    "dashboard.js",
+    "charts.js",
+    "position.js",
+    "vendor/chart.umd.min.js",
+    "vendor/idiomorph.min.js",
+)
 # The file name and the content type, by path.
 _STATIC_FILES = {
     DASHBOARD_PATH: ("index.html", "text/html"),

@@ -174,3 +174,12 @@ def _compute_mean(config: JobConfig, name: str, group: MetricSum) -> MetricMean:
         return MetricMean(float(Fraction(minimum) + offset), group.device_count)
     fraction = group.total / (group.weight << config.fixed_point_bits)
     return MetricMean(minimum + fraction * (maximum - minimum), group.device_count)
+
+
+class _ManifestMetrics(Struct):
+    evaluation: Evaluation = msgspec.field(default_factory=dict)
+
+
+def decode_evaluation(manifest: bytes) -> Evaluation:
+    """Skip the rest of the manifest, which has an entry per update."""
+    return msgspec.json.decode(manifest, type=_ManifestMetrics).evaluation

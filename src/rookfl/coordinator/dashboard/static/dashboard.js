@@ -1,6 +1,7 @@
 // Fetches the sections that the coordinator renders. The token travels only in a request header.
 
 import { VersionSeries } from "./charts.js";
+import { keepPosition, showInitialPosition } from "./position.js";
 
 const REFRESH_MILLISECONDS = 1500;
 const STALE_MILLISECONDS = 4000;
@@ -71,7 +72,7 @@ function updateStaleness() {
   const stateAge = source?.dataset.ageSeconds;
   const ageSeconds = Math.round(Number(stateAge) + elapsedMilliseconds / 1000);
   const age = ageSeconds < 600 ? `${ageSeconds} s` : `${Math.round(ageSeconds / 60)} min`;
-  showError(message, stateAge ? `This page is stale: ${age} old.` : "", links);
+  keepPosition(() => showError(message, stateAge ? `This page is stale: ${age} old.` : "", links));
   main.classList.toggle("stale", message !== "");
   main.classList.toggle("disconnected", isDisconnected);
   if (isDisconnected) {
@@ -143,7 +144,9 @@ async function refreshSeries() {
   isFetchingSeries = false;
   requested.hasFailed = page === null;
   if (page) requested.addPage(page);
-  for (const chart of main.querySelectorAll("metric-chart")) chart.renderSeries(series);
+  keepPosition(() => {
+    for (const chart of main.querySelectorAll("metric-chart")) chart.renderSeries(series);
+  });
 }
 
 async function refreshContent() {
@@ -156,7 +159,9 @@ async function refreshContent() {
   try {
     const html = await (await fetchReply(`content${location.search}`)).text();
     if (number !== requestNumber) return;
-    renderContent(html);
+    const initialQuery = main.childElementCount ? null : new URLSearchParams(location.search);
+    keepPosition(() => renderContent(html));
+    if (initialQuery) showInitialPosition(initialQuery);
     receivedAt = Date.now();
     lastError = null;
     refreshSeries();
