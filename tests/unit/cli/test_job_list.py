@@ -15,7 +15,7 @@ def test_state_column_is_aligned_after_a_restore(capsys, monkeypatch):
         SimpleNamespace(job_id="new", summary=JobSummary("paused", None, 0)),
         SimpleNamespace(
             job_id="restored",
-            summary=JobSummary("waiting", "no device", 1_800_000_000_000, 8.25, 0.5, 3, 1.5),
+            summary=JobSummary("waiting", "0 phones", 1_800_000_000_000, 8.25, 0.5, 3, 1.5),
         ),
     ]
     client.get_cluster.return_value.unreadable_jobs = {"damaged": "checksum"}
@@ -28,5 +28,5 @@ def test_state_column_is_aligned_after_a_restore(capsys, monkeypatch):
         "JOB       VERSION        SECONDS_PER_ROUND  ACCURACY  RELEASE  EPSILON  STATE",
         "damaged   -              -                  -         -        -        blocked: checksum",
         "new       0              -                  -         -        -        paused",
-        "restored  1800000000000  8.2                0.5       3        1.5      waiting: no device",
+        "restored  1800000000000  8.2                0.5       3        1.5      waiting: 0 phones",
     ]
