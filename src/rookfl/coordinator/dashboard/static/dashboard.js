@@ -42,7 +42,7 @@ function showError(message, age = "", links = "") {
 function signOut(message) {
   requestNumber += 1;
   clearTimeout(refreshTimer);
-  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.clear();
   series = new VersionSeries();
   lastError = null;
   main.replaceChildren();
