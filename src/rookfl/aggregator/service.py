@@ -14,6 +14,7 @@ from rookfl.aggregator.downloads.prefetch import ModelPrefetcher
 from rookfl.aggregator.request_counters import RequestCounters
 from rookfl.aggregator.shards.checkpoint_relay import CheckpointRelay
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.aggregator.shards.increments import IncrementReceiver
 from rookfl.aggregator.shards.manager import ShardManager
 from rookfl.aggregator.shards.reduction import SliceReducer
 from rookfl.aggregator.shards.sealed_replicas import SealedCheckpointReplicator
@@ -42,6 +43,7 @@ from rookfl.node.peers.tasks import (
     GetReports,
     GetSlice,
     PutCheckpoint,
+    PutIncrement,
     RelayCheckpoint,
     SumSlices,
 )
@@ -71,6 +73,7 @@ class Aggregator:
         self._model_parts = artifacts.model_parts
         self._relay = CheckpointRelay(view, transport, cluster_key)
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays, self._relay)
+        self._increments = IncrementReceiver(view, caches.rounds, self._checkpoints)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
         self._deriver = FileDeriver(view, transport, caches)
         self.models = ModelService(view, caches, artifacts, self._deriver)
@@ -88,6 +91,8 @@ class Aggregator:
 
     async def handle_peer_request(self, request: PeerRequest) -> Buffer:
         match request:
+            case PutIncrement():
+                return await self._increments.apply_increment(request)
             case PutCheckpoint():
                 self._checkpoints.put_checkpoint(request)
                 return self.view.node.instance.encode()

@@ -65,6 +65,10 @@ class SumProtocol(ABC):
         """This method or its result raises `RefusalError` if `report` is invalid."""
 
     @abstractmethod
+    def repeat_addition(self, report: Report) -> Addition:
+        """For a replica, and a `report` that the shard's owner has added. Call in a thread."""
+
+    @abstractmethod
     def add_abort(
         self, accumulator: Accumulator, ticket: Ticket, cause: OutlierCause | None, app_version: str
     ) -> None:
@@ -101,6 +105,9 @@ class PlainSum(SumProtocol):
         pass
 
     async def validate_report(self, report: Report, use_key_holders: KeyHolderAccess) -> Addition:
+        return self._task.validate_report(report)
+
+    def repeat_addition(self, report: Report) -> Addition:
         return self._task.validate_report(report)
 
     def add_abort(
@@ -149,7 +156,14 @@ class MaskedSum(SumProtocol):
 
     async def validate_report(self, report: Report, use_key_holders: KeyHolderAccess) -> Addition:
         with use_key_holders() as key_holders:
-            update = await self._register_report(report, key_holders)
+            return self._create_addition(report, await self._register_report(report, key_holders))
+
+    def repeat_addition(self, report: Report) -> Addition:
+        header, _, masked = parse_report(self._descriptor, report.content)
+        update = MaskedUpdate(header.update, SealedSeeds(b"", {}), *masked.values)
+        return self._create_addition(report, update)
+
+    def _create_addition(self, report: Report, update: MaskedUpdate) -> Addition:
         task, ticket = self._task, report.ticket
 
         def add_masked_update(accumulator: Accumulator, arrival_seconds: float) -> int:

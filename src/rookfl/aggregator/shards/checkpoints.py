@@ -4,15 +4,13 @@ import asyncio
 from collections import Counter
 from functools import partial
 
-from msgspec import structs
-
 from rookfl.aggregator.array_pool import ArrayPool
 from rookfl.aggregator.shards.checkpoint_relay import CheckpointRelay
 from rookfl.core.aggregation.accumulator import get_max_checkpoint_size, pack_checkpoint
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node, get_domain_ranks
 from rookfl.node.peers.fetching import HEDGE_SECONDS, fetch_content
-from rookfl.node.peers.tasks import GetCheckpoint, PutCheckpoint
+from rookfl.node.peers.tasks import GetCheckpoint, PutCheckpoint, PutIncrement
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_hedged
@@ -44,8 +42,7 @@ class CheckpointStore:
         return await asyncio.to_thread(pack_checkpoint, parts, output)
 
     def put_checkpoint(self, checkpoint: PutCheckpoint) -> None:
-        # Equal keys mean equal contents, and comparing those would take milliseconds.
-        self._checkpoints[structs.astuple(checkpoint)[:-1]] = checkpoint
+        self._checkpoints[checkpoint.key] = checkpoint
 
     def get_checkpoint(self, digest: str) -> Buffer:
         """Return the content, or no bytes if this node has no copy."""
@@ -79,12 +76,16 @@ class CheckpointStore:
         return [node for domain, node in targets.items() if domain != own_domain]
 
     async def replicate_checkpoint(
-        self, checkpoint: PutCheckpoint, targets: list[Node], replica_count: int
+        self,
+        checkpoint: PutCheckpoint,
+        targets: list[Node],
+        replica_count: int,
+        increment: memoryview | None = None,
     ) -> list[str]:
         """Copy a local `checkpoint` to `replica_count` targets. Return all holders' instances."""
 
         async def put_on(node: Node) -> str:
-            if (await self._call_while_live(node, checkpoint)).decode() != node.instance:
+            if (await self._call_while_live(node, checkpoint, increment)).decode() != node.instance:
                 raise UnavailableError(f"{node.name} has restarted")
             return node.instance
 
@@ -98,9 +99,16 @@ class CheckpointStore:
             raise
         return [self._view.node.instance, *replicas]
 
-    async def _send_checkpoint(self, node: Node, checkpoint: PutCheckpoint) -> bytes:
+    async def _send_checkpoint(
+        self, node: Node, checkpoint: PutCheckpoint, increment: memoryview | None
+    ) -> bytes:
         async def send_directly() -> bytes:
-            reply = await self._transport.call(node.peer_url, checkpoint)
+            reply = b""
+            # An increment has individual updates, so it never passes through a coordinator.
+            if increment and self._view.snapshot.is_assigned(checkpoint.job_id, node):
+                request = PutIncrement(*checkpoint.key, increment)
+                reply = await self._transport.call(node.peer_url, request)
+            reply = reply or await self._transport.call(node.peer_url, checkpoint)
             self._unreachable_names.discard(node.name)
             return reply
 
@@ -110,7 +118,9 @@ class CheckpointStore:
         hedge_seconds = _get_hedge_seconds(checkpoint)
         return (await call_hedged(lambda send: send(), paths, hedge_seconds=hedge_seconds))[0]
 
-    async def _call_while_live(self, node: Node, checkpoint: PutCheckpoint) -> bytes:
+    async def _call_while_live(
+        self, node: Node, checkpoint: PutCheckpoint, increment: memoryview | None
+    ) -> bytes:
         is_last_resort = node.instance in self._view.snapshot.set_aside_instances
 
         def check_liveness(snapshot: Snapshot) -> None:
@@ -123,7 +133,7 @@ class CheckpointStore:
             async with asyncio.timeout(None) as interruption:
                 self._view.events.listeners.append(check_liveness)
                 try:
-                    return await self._send_checkpoint(node, checkpoint)
+                    return await self._send_checkpoint(node, checkpoint, increment)
                 finally:
                     self._view.events.listeners.remove(check_liveness)
         except TimeoutError:

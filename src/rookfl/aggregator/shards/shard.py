@@ -13,11 +13,13 @@ from msgspec import structs
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.round_cache import RoundContext
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.aggregator.shards.increments import UploadLog, get_max_log_size
 from rookfl.aggregator.shards.refusals import RefusedUpdates
-from rookfl.aggregator.tasks import Addition
+from rookfl.aggregator.tasks import Addition, Report
 from rookfl.auth.tickets import Ticket
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.masked_updates import sum_slice_weights
+from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierCause, OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
@@ -53,6 +55,7 @@ class Shard:
 
     context: RoundContext
     _accumulator: Accumulator
+    _log: UploadLog
     _invited_count: int
 
     def __init__(
@@ -93,6 +96,8 @@ class Shard:
         self._encoding_lock = asyncio.Lock()
         # The report count of the last checkpoint, and the result of `_encode_checkpoint`.
         self._encoded: tuple[int, ShardHead, memoryview] | None = None
+        # By digest, until its replication starts: a smaller form of the last checkpoint.
+        self._increments: dict[str | None, memoryview | None] = {}
         self._is_draining = False
         self._is_stopped = False
 
@@ -125,10 +130,12 @@ class Shard:
     def get_outlier(self, pseudonym: str) -> OutlierEntry | None:
         return self._accumulator.outliers.get(pseudonym)
 
-    def add_update(self, ticket: Ticket, addition: Addition) -> None:
+    def add_update(self, report: Report, addition: Addition) -> None:
         """The body of `addition` must not change while this shard holds a view of it."""
-        self._uploaded_size += addition(self._accumulator, self._get_round_age())
-        self._mark_uncommitted(ticket.pseudonym)
+        arrival_seconds = self._get_round_age()
+        self._uploaded_size += addition(self._accumulator, arrival_seconds)
+        self._log.add_upload(report, arrival_seconds)
+        self._mark_uncommitted(report.ticket.pseudonym)
 
     @contextlib.contextmanager
     def expect_update(self) -> Iterator[None]:
@@ -236,6 +243,7 @@ class Shard:
             self._opened_at = self._loop.time() - self._get_round_age()
             self._planned_close_at = self._opened_at + active.budget.planned_close_seconds
         self._value_count = self.context.protocol.value_count
+        self._log = UploadLog(head.digest, get_max_log_size(self._value_count))
         self._invited_count = list(self.context.shard_indices.values()).count(head.index)
         content = head.digest and await self._checkpoints.fetch_checkpoint(head, head.digest)
 
@@ -364,9 +372,13 @@ class Shard:
                     slice_totals=sum_slice_weights(plan, entries),
                     total_weight=plan.weight_quorum and sum_correction_weights(entries),
                 )
+                increment = self._log.take_increment(parts[0], accumulator.entries)
                 content = await self._checkpoints.copy_checkpoint(parts)
             head = structs.replace(head, digest=await asyncio.to_thread(compute_digest, content))
-            self._encoded = report_count, head, content
+            self._encoded, self._log.base_digest = (report_count, head, content), head.digest
+            # An aggregator of format 5 cannot apply one.
+            if increment and self.context.config.format_version == FORMAT_VERSION:
+                self._increments = {head.digest: increment.encode_if_smaller(len(content))}
             return head, content
 
     async def _create_checkpoint(self, head: ShardHead, timer: StepTimer) -> ShardHead:
@@ -383,12 +395,15 @@ class Shard:
         fields = head.job_id, head.round_id, head.index, head.epoch, head.sequence
         checkpoint = PutCheckpoint(*fields, str(head.digest), content)
         replica_count = self.context.config.checkpoint_replica_count
+        increment = self._increments.pop(head.digest, None)
 
         async def replicate() -> list[str]:
             # A domain that is down is one of the failures that the replicas exist to tolerate.
             targets = self._checkpoints.get_replica_targets(head)
             count = min(replica_count, len(targets))
-            return await self._checkpoints.replicate_checkpoint(checkpoint, targets, count)
+            return await self._checkpoints.replicate_checkpoint(
+                checkpoint, targets, count, increment
+            )
 
         async def replicate_in_turn() -> list[str]:
             if self._is_draining and len(content) > _MIN_DEFERRED_SIZE:
@@ -397,7 +412,7 @@ class Shard:
 
         if head.digest not in self._replications:
             self._checkpoints.put_checkpoint(checkpoint)
-            self._replicated_size += replica_count * len(content)
+            self._replicated_size += replica_count * len(increment or content)
             self._replications[head.digest] = start_task(replicate_in_turn())
         return self._replications[head.digest]
 

@@ -315,7 +315,7 @@ class UpdateService:
 
             def add_update() -> None:
                 if addition and is_needed():
-                    shard.add_update(ticket, addition)
+                    shard.add_update(report, addition)
                     self._arrivals.record_update(ticket, shard)
 
             return add_update

@@ -6,13 +6,20 @@ from typing import Union
 import aiohttp
 import msgspec
 
-from rookfl.node.peers import ContentRequest, PeerRequest
+from rookfl.node.peers import PeerRequest
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 for _part in ("control", "downloads", "learning", "lifecycle", "selection", "tasks"):
     import_module(f"{__package__}.{_part}")
-_REQUEST_TYPES = (*PeerRequest.__subclasses__(), *ContentRequest.__subclasses__())
-decode_request = msgspec.msgpack.Decoder(Union[_REQUEST_TYPES]).decode  # noqa: UP007
+
+
+def _list_subclasses(base: type[PeerRequest]) -> tuple[type[PeerRequest], ...]:
+    return tuple(
+        item for child in base.__subclasses__() for item in (child, *_list_subclasses(child))
+    )
+
+
+decode_request = msgspec.msgpack.Decoder(Union[_list_subclasses(PeerRequest)]).decode  # noqa: UP007
 
 
 async def receive_request(stream: aiohttp.StreamReader, body: memoryview) -> PeerRequest:

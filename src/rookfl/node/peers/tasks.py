@@ -80,6 +80,15 @@ class PutCheckpoint(ContentRequest, frozen=True):
     digest: str
     content: memoryview
 
+    @property
+    def key(self) -> tuple[str, int, int, int, int, str]:
+        """Equal keys mean equal checkpoints."""
+        return self.job_id, self.round_id, self.index, self.epoch, self.sequence, self.digest
+
+
+class PutIncrement(PutCheckpoint, frozen=True):
+    """`content` is an `Increment`. The reply is empty if the checkpoint itself is needed."""
+
 
 class RelayCheckpoint(ContentRequest, frozen=True):
     """To a coordinator, which passes it to the aggregator `instance` and returns its reply."""
