@@ -21,6 +21,7 @@ from rookfl.node.certificate_reload import PeerCertificate
 from rookfl.node.config import NodeConfig, create_data_directory
 from rookfl.node.health.monitor import HealthMonitor
 from rookfl.node.health.probes import LinkProber, create_probe_routes
+from rookfl.node.health.saturation import report_saturation
 from rookfl.node.http import (
     create_json_response,
     create_token_middleware,
@@ -127,6 +128,7 @@ class NodeRuntime:
         view, previous = self.view, None
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(HealthMonitor(view, self.prober).run())
+            tasks.create_task(report_saturation(view.status))
             tasks.create_task(report_isolation(view, self.key_holder_monitor))
             while True:
                 await asyncio.sleep(_HEALTH_POLL_SECONDS)

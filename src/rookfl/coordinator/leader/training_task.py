@@ -12,6 +12,7 @@ from rookfl.coordinator.leader.preparation import (
 )
 from rookfl.coordinator.leader.sum_protocols import ProtocolSelector
 from rookfl.coordinator.leader.task import Task, TaskPlan
+from rookfl.coordinator.leader.throttle import RoundThrottle
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.outliers import choose_relaxation
@@ -47,9 +48,11 @@ class TrainingTask(Task):
         self._classifier = classifier
         self._preparer = preparer
         self._select_protocol = select_protocol
+        self._throttle = RoundThrottle()
 
     def get_earliest_time(self, job: Job) -> float:
-        return get_interval_end(job.config, job.last_training_round)
+        throttled_until = self._throttle.get_earliest_time(self._view.snapshot, job)
+        return max(throttled_until, get_interval_end(job.config, job.last_training_round))
 
     async def fail_if_impossible(self, snapshot: Snapshot, job: Job, invited: Round) -> bool:
         return False

@@ -90,6 +90,8 @@ class Heartbeat(Struct, frozen=True):
     return_times: dict[str, ReturnTimes] = {}
     # The `cluster_time` of the last heartbeat of this node's previous instance.
     predecessor_time: float = 0.0
+    # Whether the node has been short of cores for the last seconds.
+    is_saturated: bool = False
     membership: Membership | None = None
     # Of a coordinator. See `LocalStatus`.
     is_compiling: bool = False

@@ -38,6 +38,7 @@ class LocalStatus:
     # The event loop's time at which this coordinator last gave up a term without a successor.
     resigned_at: float = -math.inf
     is_unreachable: bool = False
+    is_saturated: bool = False
     redirect_times: dict[str, float] = field(default_factory=dict)
     redirect_counts: dict[str, int] = field(default_factory=dict)
     return_times: dict[str, ReturnTimes] = field(default_factory=dict)
@@ -80,6 +81,7 @@ class LocalStatus:
             coordinator_names=sorted(self.coordinator_names) or None,
             coordinator_urls=dict(self.coordinator_urls) or None,
             health=self.health,
+            is_saturated=self.is_saturated,
             return_times=self.return_times,
             is_compiling=self.is_compiling,
             has_resigned=self.resigned_at > -math.inf,

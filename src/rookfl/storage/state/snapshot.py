@@ -293,6 +293,9 @@ class Snapshot:
             ),
         )
 
+    def list_derivers(self, job_id: str) -> list[Node]:
+        return (nodes := self.rank_coordinators(job_id))[: len(nodes) // 2 + 1]
+
     def find_listing_coordinators(self, name: str) -> list[str]:
         """Return the registered coordinators whose node file may list coordinator `name`."""
         return [
@@ -320,7 +323,7 @@ class Snapshot:
         sources, ready_nodes = self.rank_coordinators(job_id), self.get_ready_nodes()
         if derivers := [
             node
-            for node in sources[: len(sources) // 2 + 1]
+            for node in self.list_derivers(job_id)
             if node.instance in ready_nodes and self.get_impairment(node) is None
         ]:
             domain_index = sorted({node.failure_domain for node in aggregators}).index(domain)

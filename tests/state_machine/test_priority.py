@@ -1,0 +1,43 @@
+"""Jobs share saturated nodes by their `priority`, on the virtual clock."""
+
+import asyncio
+
+from msgspec import structs
+
+from tests.state_machine.concurrent_jobs import get_job
+from tests.state_machine.devices import Device, History
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.schedule import CONFIG, DEVICE_COUNT, create_job
+
+PRIORITIES = {"high": 100, "middle": 40, "low": 1}
+SECONDS = 45
+
+
+def test_lower_priorities_yield_only_while_a_node_is_saturated_and_never_starve():
+    async def count_rounds(environment, is_saturated, settling_seconds):
+        for host in environment.get_hosts("aggregator"):
+            host.view.status.is_saturated = is_saturated
+        await asyncio.sleep(settling_seconds)
+        before = {key: get_job(environment, key).last_round_id for key in PRIORITIES}
+        await asyncio.sleep(SECONDS)
+        return [get_job(environment, key).last_round_id - before[key] for key in PRIORITIES]
+
+    async def check_cluster(environment):
+        async with asyncio.TaskGroup() as task_group:
+            tasks = []
+            for job_id, priority in PRIORITIES.items():
+                config = structs.replace(CONFIG, priority=priority, deadline_seconds=4)
+                await create_job(environment, job_id, config)
+                devices = [
+                    Device(environment, History(job_id), str(n)) for n in range(DEVICE_COUNT)
+                ]
+                tasks += [task_group.create_task(device.run()) for device in devices]
+            high, middle, low = await count_rounds(environment, True, 25)
+            assert 0.3 * high < middle < 0.7 * high
+            assert 0 < low < 0.6 * middle
+            high, middle, _ = await count_rounds(environment, False, 25)
+            assert middle > 0.8 * high
+            for task in tasks:
+                task.cancel()
+
+    run_scenario(check_cluster)
