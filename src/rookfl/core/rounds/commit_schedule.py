@@ -7,18 +7,18 @@ from msgspec import Struct
 _CHECKPOINT_BYTES_PER_SECOND = 8 * 2**20
 _MAX_COMMIT_INTERVAL_SECONDS = 4.0
 _REPLACEMENT_INTERVAL_SECONDS = 1.0
-_BATCH_SIZE_PER_REPLICA = 128
+_BATCH_SIZE_PER_REPLICA = 256
 # The length of such a pause, as a fraction of the interval.
 _PAUSE_FRACTION = 1 / 16
 _MAX_PAUSE_SECONDS = 0.5
 # While checkpoints exceed this share of the upload bytes, the interval and the pause are longer.
 _MAX_TRAFFIC_SHARE = 0.1
 _BACKOFF_FACTOR = 4
-# A short round commits sooner, unless its commits are slow (journal/round-gap.md).
-_ROUND_FRACTION = 1 / 14
-_COMMIT_DURATION_FACTOR = 2
-# The commit that is to complete the quorum starts this many durations before the planned close.
-_CLOSE_LEAD_FACTOR = 1.3
+# The commit that lets a round close starts this much earlier: the larger of a fraction of the
+# round and a multiple of the last commit's duration (journal/increments.md).
+_LEAD_FRACTION, _LEAD_FACTOR = 0.15, 1.3
+# If the round stays open, the next commits follow after this fraction of it.
+_OVERTIME_FRACTION = 1 / 14
 # A checkpoint lists every update, so a small model's frequent commits would have a quadratic cost.
 _SPACING_SECONDS_PER_UPDATE = 0.0005
 _MAX_SPACING_SECONDS = 0.25
@@ -67,7 +67,7 @@ def get_commit_delay(state: CommitState, now: float) -> float | None:
         interval *= _BACKOFF_FACTOR
     due_at = state.batch_started_at + min(interval, _MAX_COMMIT_INTERVAL_SECONDS)
     if state.planned_close_at is not None:
-        due_at = _fit_to_close(state, state.planned_close_at, due_at, now)
+        due_at = _fit_to_close(state, state.planned_close_at, due_at)
     # An abort alone does not justify an early checkpoint.
     if state.transfer_count == 0 and state.update_count > state.committed_update_count:
         pause_seconds = min(_PAUSE_FRACTION * interval, _MAX_PAUSE_SECONDS)
@@ -76,15 +76,15 @@ def get_commit_delay(state: CommitState, now: float) -> float | None:
     return max(due_at, state.last_commit_at + spacing) - now
 
 
-def _fit_to_close(state: CommitState, close_at: float, due_at: float, now: float) -> float:
-    """A round closes only on a committed quorum, so one commit should end just before that."""
-    min_interval = _ROUND_FRACTION * (max(close_at, now) - state.opened_at)
-    interval = max(min_interval, _COMMIT_DURATION_FACTOR * state.commit_seconds)
-    due_at = min(due_at, state.batch_started_at + interval)
+def _fit_to_close(state: CommitState, close_at: float, due_at: float) -> float:
+    """A round closes only once the loss of one failure domain would leave it a quorum."""
     if state.has_committed_quorum:
         return due_at
-    lead_at = close_at - _CLOSE_LEAD_FACTOR * state.commit_seconds
+    round_seconds = close_at - state.opened_at
+    lead_at = close_at - max(_LEAD_FRACTION * round_seconds, _LEAD_FACTOR * state.commit_seconds)
     if state.last_commit_at >= lead_at:
-        return min(due_at, max(close_at, state.batch_started_at + min_interval))
-    # An earlier commit must not still be under way then.
-    return due_at if due_at < lead_at - state.commit_seconds else lead_at
+        overtime_at = max(close_at, state.batch_started_at)
+        return min(due_at, overtime_at + _OVERTIME_FRACTION * (overtime_at - state.opened_at))
+    # A commit shortly before that one would save the devices little time.
+    interval = max(due_at - state.batch_started_at, 2 * state.commit_seconds)
+    return due_at if due_at < lead_at - interval / 2 else lead_at

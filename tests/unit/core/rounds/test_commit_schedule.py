@@ -30,7 +30,7 @@ STATE = CommitState(
         ({"replicated_size": 11}, 4),
         ({"transfer_count": 0}, 0.125),
         ({"transfer_count": 0, "replicated_size": 11}, 0.5),
-        ({"uncommitted_report_count": 128}, 0),
+        ({"uncommitted_report_count": 256}, 0),
         ({"unreported_count": 0}, 0),
         ({"is_urgent": True}, 0),
         ({"uncommitted_report_count": 0}, None),
@@ -44,22 +44,21 @@ def test_commit_delay(changes, expected_seconds):
 @pytest.mark.parametrize(
     ("changes", "due_at"),
     [
-        # A fourteenth of the round, or twice the duration of a commit.
-        ({"batch_started_at": 101, "commit_seconds": 0.1}, 101.5),
-        ({"batch_started_at": 101}, 102.6),
-        # The commit for the quorum starts 1.3 durations before the close, and none just before it.
-        ({"batch_started_at": 105.5}, 105.96),
-        ({"batch_started_at": 104}, 105.96),
-        ({"batch_started_at": 104, "has_committed_quorum": True}, 105.6),
-        # If that one has not completed the quorum, the next follows at the planned close.
-        ({"batch_started_at": 106, "last_commit_at": 106}, 107),
+        ({"batch_started_at": 101}, 103),
+        # One commit starts 1.3 durations or 15% before the close, and none just before that one.
+        ({"batch_started_at": 105.5}, 105.7),
+        ({"batch_started_at": 105.5, "commit_seconds": 0}, 105.95),
+        ({"batch_started_at": 103}, 105.7),
+        ({"batch_started_at": 103, "has_committed_quorum": True}, 105),
+        # If the round does not close then, the next follows after a fourteenth of the round.
+        ({"batch_started_at": 106, "last_commit_at": 106}, 107.5),
     ],
 )
 def test_commits_fit_a_planned_close(changes, due_at):
     state = CommitState(
         **structs.asdict(STATE)
         | {"checkpoint_size": 2**24, "transfer_count": 1, "last_commit_at": 100}
-        | {"commit_seconds": 0.8, "opened_at": 100, "planned_close_at": 107}
+        | {"commit_seconds": 1, "opened_at": 100, "planned_close_at": 107}
         | changes
     )
     now = state.batch_started_at
