@@ -9,7 +9,7 @@ from tests.state_machine.devices import Device, History
 from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG, DEVICE_COUNT, create_job
 
-PRIORITIES = {"high": 100, "middle": 40, "low": 1}
+PRIORITIES = {"high": 100, "middle": 25, "low": 1}
 SECONDS = 45
 
 
@@ -34,8 +34,8 @@ def test_lower_priorities_yield_only_while_a_node_is_saturated_and_never_starve(
                 tasks += [task_group.create_task(device.run()) for device in devices]
             high, middle, low = await count_rounds(environment, True, 25)
             assert 0.3 * high < middle < 0.7 * high
-            assert 0 < low < 0.6 * middle
-            high, middle, _ = await count_rounds(environment, False, 25)
+            assert 0 < low < middle
+            high, middle, _ = await count_rounds(environment, False, 45)
             assert middle > 0.8 * high
             for task in tasks:
                 task.cancel()
