@@ -7,7 +7,6 @@ import logging
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.core.records.rounds import Round
 from rookfl.core.rounds.downloads import has_differences
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.transitions import add_version
@@ -18,7 +17,6 @@ from rookfl.system.step_timer import StepTimer
 
 logger = logging.getLogger(__name__)
 
-_OPENING_POLL_SECONDS = 0.02
 # The assignments need the CPU first. A device that asks for a preview earlier does not wait.
 _PREVIEW_DELAY_SECONDS = 1.0
 
@@ -43,26 +41,6 @@ class ModelPrefetcher:
         if not (job and job.invited_rounds and record.version == job.latest.version + 1):
             return
         self._task_group.create_task(self._load_model(add_version(job, record)))
-        # Across sites, the leader's `ReadState` and then the plan would take four round trips.
-        self._task_group.create_task(self._poll_opening(job_id, job.invited_rounds[0], record))
-
-    async def _poll_opening(self, job_id: str, invited: Round, record: VersionRecord) -> None:
-        """Read the state until `invited` opens, and from the publication on its plan too."""
-        view = self._view
-        end_time = view.clock.get_time() + view.timeout_seconds
-        with isolate_errors(f"prefetching job {job_id}"), contextlib.suppress(UnavailableError):
-            while view.clock.get_time() < end_time:
-                job = view.snapshot.get_job(job_id)
-                if invited not in job.invited_rounds:
-                    return
-                if job.latest.version >= record.version:
-                    self._task_group.create_task(self._load_plan(job_id, invited.round_id))
-                await view.read()
-                await asyncio.sleep(_OPENING_POLL_SECONDS)
-
-    async def _load_plan(self, job_id: str, round_id: int) -> None:
-        with isolate_errors(f"prefetching job {job_id}"), contextlib.suppress(UnavailableError):
-            await self._caches.rounds.load_plan(job_id, round_id)
 
     def _start_fetch(self, job_id: str, before: Job | None, job: Job | None) -> None:
         # A set-aside node serves no member, and a model would fill its slow link for seconds.
