@@ -160,7 +160,8 @@ def run_experiment(
         names = {cluster.read_node_config(n).peer_listener.url: n for n in cluster.node_names}
         for name in cluster.node_names if round_trip_seconds else ():
             settings = json.dumps([name, round_trip_seconds, names, busy_socket_count])
-            cluster.command_prefixes[name] = [sys.executable, "-P", __file__, "--node", settings]
+            python = "env", f"PYTHONPATH={Path(__file__).parents[1]}", sys.executable, "-P"
+            cluster.command_prefixes[name] = [*python, __file__, "--node", settings]
         with cluster:
             asyncio.run(run_job(cluster, cohort_size, version_count))
             return summarize_logs(list(Path(directory).glob(f"*/{LOG_FILE}")))
