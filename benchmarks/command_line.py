@@ -16,6 +16,7 @@ FULL_PARAMETER_COUNT = 2_097_152
 _Settings = TypeVar("_Settings")
 JobOption = Annotated[str, typer.Option("--job", help="Keys of a job file.")]
 ScenarioOption = Annotated[str, typer.Option("--scenario", help="Keys of a scenario file.")]
+CdnOption = Annotated[bool, typer.Option("--cdn", help="Serve downloads through nginx.")]
 
 
 def parse_settings(toml_text: str, settings_type: type[_Settings], **defaults: Any) -> _Settings:

@@ -26,6 +26,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.command_line import (
     DEFAULT_AGGREGATOR_COUNT,
     DEFAULT_LOAD_PROCESS_COUNT,
+    CdnOption,
     JobOption,
     ScenarioOption,
     parse_settings,
@@ -42,6 +43,7 @@ from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
 from testkit.clusters import create_operator, start_cluster, verify_history
 from testkit.load.load_meter import LoadMeter
+from tests.programs import extend_search_path
 
 _JOB_ID = "model"
 # The cohorts of the first rounds are invited together.
@@ -129,11 +131,13 @@ def run_benchmark(
         int, typer.Option(min=1, help="For each of the two fleets.")
     ] = DEFAULT_LOAD_PROCESS_COUNT,
     preset: Preset = "large",
+    use_cdn: CdnOption = False,
     job_settings: JobOption = "",
     scenario_settings: ScenarioOption = "",
 ) -> None:
     """Time the rounds before the storm, during it, and after its phones have left."""
     threadpool_limits(1)
+    extend_search_path()
     config = parse_settings(job_settings, JobConfig)
     scenario = parse_settings(scenario_settings, Scenario, deltas="synthetic")
     model = encode_tensors(create_model(preset, scenario.seed))
@@ -155,7 +159,7 @@ def run_benchmark(
             is_verified = await verify_history(operator, _JOB_ID, follower.version)
         return summary | {"verified": is_verified}
 
-    with start_cluster(aggregator_count, use_tls=True) as cluster:
+    with start_cluster(aggregator_count, use_tls=True, use_cdn=use_cdn) as cluster:
         summary = asyncio.run(measure_job(cluster))
     report_summary(summary)
 

@@ -1,6 +1,7 @@
 """Temporary local clusters, and their CPU affinity."""
 
 import contextlib
+import math
 import os
 import socket
 import tempfile
@@ -14,8 +15,10 @@ from rookfl.client.http.transport import Transport
 from rookfl.client.operator import OperatorClient
 from rookfl.cluster.directory import NODE_FILE, ClusterDirectory
 from rookfl.cluster.local import LocalCluster
+from testkit.cdn import run_cdn
 
 CORES = sorted(os.sched_getaffinity(0))
+_CORES_PER_CDN_WORKER = 4
 
 
 def split_cores(server_core_count: int) -> tuple[list[int], list[int]]:
@@ -36,7 +39,12 @@ def restrict_cores(cores: Sequence[int]) -> Iterator[None]:
 
 @contextlib.contextmanager
 def start_cluster(
-    aggregator_count: int, use_tls: bool = False, cores: Sequence[int] = CORES, **options: Any
+    aggregator_count: int,
+    use_tls: bool = False,
+    cores: Sequence[int] = CORES,
+    *,
+    use_cdn: bool = False,
+    **options: Any,
 ) -> Iterator[LocalCluster]:
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="rookfl-benchmark-"))
@@ -45,6 +53,8 @@ def start_cluster(
             Path(directory), aggregator_count=aggregator_count, use_tls=use_tls, **options
         )
         with restrict_cores(cores):
+            if use_cdn:
+                stack.enter_context(run_cdn(cluster, math.ceil(len(cores) / _CORES_PER_CDN_WORKER)))
             stack.enter_context(cluster)
         yield cluster
 

@@ -5,7 +5,8 @@
 Simulated phones check in over TLS, each on its own connections. Those that are invited move the
 8 MB model over paced links in the default encodings. Their deltas are synthetic. The last line is
 JSON, with means per round: `arrival_` fields while the fleet arrives, and the others afterwards.
-`server_cpu_seconds` is the sum of all roles. If `valid` is false, the simulator was saturated.
+`server_cpu_seconds` is the sum of all roles but the CDN. If `valid` is false, the simulator was
+saturated.
 
 The 800,000 phones take five minutes to arrive. `--small-fleet` has an eighth of them, with the
 same rates of arrival and turnover. d4def0b.patch adds these fields to that commit.
@@ -27,6 +28,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.command_line import (
     DEFAULT_AGGREGATOR_COUNT,
     DEFAULT_LOAD_PROCESS_COUNT,
+    CdnOption,
     JobOption,
     ScenarioOption,
     parse_settings,
@@ -45,6 +47,7 @@ from testkit.clusters import create_operator, start_cluster, verify_history
 from testkit.job_configs import ROUND_TIMEOUT_SECONDS
 from testkit.load.load_meter import LoadMeter
 from testkit.load.server_meter import ServerMeter
+from tests.programs import extend_search_path
 
 _JOB_ID = "model"
 # The cohorts of the first rounds are invited together.
@@ -69,7 +72,8 @@ def read_totals(meter, simulation):
     totals["round_seconds"] = time.monotonic()
     for role, seconds in meter.get_cpu_seconds_by_role().items():
         totals[f"{role}_cpu_seconds"] = seconds
-        totals["server_cpu_seconds"] += seconds
+        if role != "cdn":
+            totals["server_cpu_seconds"] += seconds
     for process_id in simulation.get_process_ids():
         totals["simulator_cpu_seconds"] += sum(psutil.Process(process_id).cpu_times()[:2])
     return totals
@@ -168,16 +172,18 @@ def run_benchmark(
         ),
     ] = True,
     has_small_fleet: Annotated[bool, typer.Option("--small-fleet")] = False,
+    use_cdn: CdnOption = False,
     job_settings: JobOption = "",
     scenario_settings: ScenarioOption = "",
 ) -> None:
     """Run default rounds, then the same handshakes, requests and bytes on bare sockets."""
     threadpool_limits(1)
+    extend_search_path()
     config = parse_settings(job_settings, JobConfig)
     fleet = _SMALL_FLEET if has_small_fleet else {}
     scenario = parse_settings(scenario_settings, Scenario, deltas="synthetic", **fleet)
     model = create_model(preset, scenario.seed)
-    with start_cluster(aggregator_count, use_tls=True) as cluster:
+    with start_cluster(aggregator_count, use_tls=True, use_cdn=use_cdn) as cluster:
         arguments = cluster, config, encode_tensors(model), scenario, process_count, round_count
         summary = asyncio.run(measure_rounds(*arguments))
     summary |= measure_round_floor(summary, model, config, aggregator_count)

@@ -19,12 +19,15 @@ def _read_size(path: str, field: str) -> int:
 
 
 class ServerMeter:
-    """The CPU time and memory of every node, with its etcd member and its other children."""
+    """The CPU time and memory of every node, its child processes, and the cluster's CDN."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._roles: dict[psutil.Process, str] = {}
-        for name, process_id in cluster.get_process_ids().items():
-            node, role = psutil.Process(process_id), cluster.get_role(name)
+        roles = {value: cluster.get_role(name) for name, value in cluster.get_process_ids().items()}
+        if (cdn_file := cluster.directory / "cdn/nginx.pid").exists():
+            roles[int(cdn_file.read_text())] = "cdn"
+        for process_id, role in roles.items():
+            node = psutil.Process(process_id)
             for process in (node, *node.children(True)):
                 self._roles[process] = "etcd" if process.name().startswith("etcd") else role
         self.processes = list(self._roles)

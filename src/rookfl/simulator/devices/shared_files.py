@@ -1,6 +1,7 @@
 """The `FileStore` of a simulated phone."""
 
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import cast
 
 from msgspec import structs
@@ -10,6 +11,14 @@ from rookfl.client.http.downloads import Download
 from rookfl.protocol.device import Difference, ModelVersion
 from rookfl.simulator.devices.link import Link
 from rookfl.simulator.devices.shared_model import SharedModel
+
+
+@dataclass(slots=True)
+class _SharedDownload(Download):
+    shared_model: SharedModel = field(kw_only=True, repr=False)
+
+    def check_digest(self, url: str) -> None:
+        self.shared_model.check_digest(self, url)
 
 
 class SharedFiles(FileStore):
@@ -24,7 +33,10 @@ class SharedFiles(FileStore):
         self._rebuilt_model: SharedModel | None = None
 
     def create_download(self, file: ModelVersion | Difference) -> Download:
-        shared, download = self._get_shared_model(file), super().create_download(file)
+        shared = self._get_shared_model(file)
+        download = _SharedDownload(
+            file.url, file.digest, file.size, cdn=file.cdn, shared_model=shared
+        )
         self._link.shared_models = {file.digest: shared}
         if file.cdn:
             # The key identifies the encrypted bytes.

@@ -18,6 +18,8 @@ class SharedModel:
         # It is allocated by the first chunk: most files are rebuilt and not downloaded.
         self._buffer = bytearray()
         self._filled_bytes = 0
+        # Whether the buffer has `digest`.
+        self._is_verified = False
         self._tensors: Tensors | None = None
         self.rebuilt_file: Download | None = None
 
@@ -33,6 +35,16 @@ class SharedModel:
         if self._buffer.startswith(chunk, offset, self._filled_bytes):
             return memoryview(self._buffer)[offset:end]
         return chunk
+
+    def check_digest(self, download: Download, url: str) -> None:
+        """Like `Download.check_digest`, but bytes that equal verified ones need no hash."""
+        is_shared = download.received_size == self.size and all(
+            getattr(chunk, "obj", None) is self._buffer for chunk in download.chunks
+        )
+        if not (is_shared and self._is_verified):
+            Download.check_digest(download, url)
+            self._is_verified |= is_shared
+        download.is_complete = True
 
     def decode_once(self, download: Download) -> Tensors:
         """Return the tensors of `download`, whose digest the SDK has checked."""
