@@ -28,7 +28,7 @@ from rookfl.core.config import JobConfig
 from rookfl.http_server.scheduler import Scheduler
 from rookfl.node.peers import transport
 from rookfl.simulator.devices.participation import Target
-from rookfl.simulator.model import create_model
+from rookfl.simulator.model import PRESET_SIZES, create_model
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.simulation import Simulation
 from rookfl.storage.etcd.gateway import EtcdStore
@@ -99,7 +99,7 @@ def install_delays(name, round_trip_seconds, names_by_url, busy_socket_count):
     )
 
 
-async def run_job(cluster, cohort_size, version_count):
+async def run_job(cluster, cohort_size, version_count, hidden_size):
     config = JobConfig(
         cohort_size=cohort_size,
         quorum=cohort_size // 3,
@@ -107,10 +107,12 @@ async def run_job(cluster, cohort_size, version_count):
         selection_window_seconds=1,
     )
     scenario = Scenario(available_count=8 * cohort_size, ramp_up_seconds=1, time_scale=4)
+    PRESET_SIZES["large"] = PRESET_SIZES["large"][0], hidden_size
+    model = create_model("large", 1)
     target = Target(cluster.device_urls, JOB_ID, cluster.device_key, cluster.ca_file)
     async with HttpTransport(cluster.ca_file) as transport, asyncio.TaskGroup() as tasks:
         operator = create_operator(cluster, transport)
-        await operator.create_job(JOB_ID, config, encode_tensors(create_model("large", 1)))
+        await operator.create_job(JOB_ID, config, encode_tensors(model))
         phones = tasks.create_task(Simulation(scenario, target, 2).run())
         while (await operator.get_job(JOB_ID)).latest.version < version_count:  # noqa: ASYNC110
             await asyncio.sleep(1)
@@ -148,9 +150,10 @@ def run_experiment(
     cohort_size: int = 90,
     version_count: int = 6,
     busy_socket_count: int = 0,
+    hidden_size: int = PRESET_SIZES["large"][1],
     log_directory: Path | None = None,
 ):
-    """With `log_directory`, only summarize the logs below it."""
+    """A `hidden_size` of 14,400 gives 32 MiB. `log_directory` only summarizes its logs."""
     if log_directory:
         return summarize_logs(list(log_directory.rglob("*.log")))
     with tempfile.TemporaryDirectory(prefix="rookfl-gap-") as directory:
@@ -163,7 +166,7 @@ def run_experiment(
             python = "env", f"PYTHONPATH={Path(__file__).parents[1]}", sys.executable, "-P"
             cluster.command_prefixes[name] = [*python, __file__, "--node", settings]
         with cluster:
-            asyncio.run(run_job(cluster, cohort_size, version_count))
+            asyncio.run(run_job(cluster, cohort_size, version_count, hidden_size))
             return summarize_logs(list(Path(directory).glob(f"*/{LOG_FILE}")))
 
 

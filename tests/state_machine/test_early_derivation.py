@@ -7,8 +7,10 @@ from collections import defaultdict
 import msgspec
 import pytest
 
+from rookfl.aggregator import round_cache
+from rookfl.aggregator.round_cache import RoundCache
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
-from rookfl.coordinator.leader import preparation, reduction
+from rookfl.coordinator.leader import derivation, reduction
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.accumulator import Accumulator
@@ -36,7 +38,7 @@ BATCH_SIZE = 25
 
 @pytest.fixture(autouse=True)
 def treat_model_as_large(monkeypatch):
-    monkeypatch.setattr(preparation, "_MIN_PARALLEL_MODEL_SIZE", 0)
+    monkeypatch.setattr(derivation, "_MIN_PARALLEL_MODEL_SIZE", 0)
     monkeypatch.setattr(reduction, "_SLICE_LENGTH", 3)
 
 
@@ -77,6 +79,24 @@ def test_only_a_majority_derives_unless_one_of_it_is_slow(monkeypatch, is_follow
     assert set(versions) == ({1} if is_follower_slow else set())
 
 
+@pytest.mark.parametrize("is_stored_plan", [False, True])
+def test_aggregator_reads_the_plan_unless_it_was_sent_the_stored_one(monkeypatch, is_stored_plan):
+    stage_plan, read_plan, round_ids = RoundCache.stage_plan, round_cache.read_planned_round, []
+
+    def stage_changed_plan(cache, job_id, content):
+        stage_plan(cache, job_id, content if is_stored_plan else content + b"0")
+
+    async def record_read(store, job_id, round_id):
+        round_ids.append(round_id)
+        return await read_plan(store, job_id, round_id)
+
+    monkeypatch.setattr(RoundCache, "stage_plan", stage_changed_plan)
+    monkeypatch.setattr(round_cache, "read_planned_round", record_read)
+    publish_versions(monkeypatch, keep_reply)
+    # A request can be slower than the watch.
+    assert len(round_ids) <= 3 if is_stored_plan else len(round_ids) >= 9
+
+
 async def report_other_digest(request, reply):
     stored = msgspec.msgpack.decode(reply, type=StoredVersion)
     return msgspec.msgpack.encode(msgspec.structs.replace(stored, manifest_digest="0" * 64))
@@ -103,7 +123,7 @@ def test_round_publishes_if_no_owner_describes_its_last_checkpoint(monkeypatch, 
 @pytest.mark.parametrize("is_large", [False, True])
 def test_only_a_large_version_is_published_from_uncommitted_checkpoints(monkeypatch, is_large):
     """An owner commits nothing once a quorum is committed, and dies after the early derivation."""
-    monkeypatch.setattr(preparation, "_MIN_PARALLEL_MODEL_SIZE", 0 if is_large else 2**19)
+    monkeypatch.setattr(derivation, "_MIN_PARALLEL_MODEL_SIZE", 0 if is_large else 2**19)
     replicate, derive = CheckpointStore.replicate_checkpoint, VersionDeriver._run_derivation
     stalled_names, derivations, history = [], [], History()
 

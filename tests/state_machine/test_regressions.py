@@ -4,9 +4,6 @@ import asyncio
 
 import pytest
 
-from rookfl.aggregator import round_cache
-from rookfl.aggregator.artifacts import ArtifactStore
-from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import reduction
 from rookfl.core.records.rounds import Phase
@@ -99,34 +96,6 @@ def test_pauses_and_partitions_do_not_delay_a_failover(fault_seconds):
                 host.process.resume()
             await asyncio.sleep(NODE_TIMEOUT_SECONDS + 0.5)
             assert await measure_failover_seconds(environment) < NODE_TIMEOUT_SECONDS + 1
-
-    run_scenario(check_cluster)
-
-
-def test_round_loads_after_a_prefetch_that_preceded_its_opening(monkeypatch):
-    """The failed prefetch stays in the cache for one iteration of the event loop."""
-
-    async def check_cluster(environment):
-        host = environment.get_hosts("aggregator")[0]
-        devices = [Device(environment, History(), str(index)) for index in range(DEVICE_COUNT)]
-        tasks = [asyncio.create_task(device.run()) for device in devices]
-        while not (active := host.view.snapshot.jobs[JOB_ID].active_round):
-            await host.view.events.changed.wait()
-        for task in tasks:
-            task.cancel()
-        await asyncio.sleep(1)
-        artifacts = ArtifactStore(host.view, Connection(environment, host.name), b"")
-        cache = JobCaches(host.view, artifacts, b"", None).rounds
-
-        async def read_absent_plan(store, job_id, round_id):
-            monkeypatch.undo()
-            raise UnavailableError(f"round {round_id} has ended")
-
-        monkeypatch.setattr(round_cache, "read_planned_round", read_absent_plan)
-        loads = [load(JOB_ID, active.round_id) for load in (cache.load_plan, cache.load_round)]
-        error, context = await asyncio.gather(*loads, return_exceptions=True)
-        assert isinstance(error, UnavailableError)
-        assert len(context.shard_indices) == active.invited_count
 
     run_scenario(check_cluster)
 

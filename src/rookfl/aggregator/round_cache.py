@@ -16,8 +16,10 @@ from rookfl.core.rounds.jobs import Job, PlannedRound
 from rookfl.core.rounds.secure_rounds import derive_descriptor
 from rookfl.core.tensor_roles import decode_model
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.records import decode_record
 from rookfl.storage.state.rounds import read_cohort, read_planned_round
 from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import compute_digest
 
 # Each invited pseudonym's stratum, in the cohort's order.
 Members = dict[bytes, str]
@@ -47,7 +49,8 @@ class RoundCache:
         self._load_model = load_model
         self._cohorts: dict[tuple[str, int], Members] = {}
         self._load_cohort = alru_cache(maxsize=None)(self._fetch_cohort)
-        self.load_plan = alru_cache(maxsize=None)(self._fetch_plan)
+        # By job ID. A deposed leader may have sent another plan than the one that is stored.
+        self._staged_plans: dict[str, bytes] = {}
         self.load_round = alru_cache(maxsize=None)(self._fetch_round)
         view.events.job_listeners.append(self._evict_rounds)
 
@@ -70,6 +73,10 @@ class RoundCache:
                 if self._find_live_round(job_id, round_.round_id):
                     raise
 
+    def stage_plan(self, job_id: str, content: bytes) -> None:
+        if job_id in self._view.snapshot.jobs:
+            self._staged_plans[job_id] = content
+
     async def _fetch_cohort(self, job_id: str, round_id: int) -> Members:
         cohort = await read_cohort(self._view.store, job_id, self._get_live_round(job_id, round_id))
         self._get_live_round(job_id, round_id)
@@ -77,6 +84,12 @@ class RoundCache:
         return members
 
     async def _fetch_plan(self, job_id: str, round_id: int) -> PlannedRound:
+        content, heads = (
+            self._staged_plans.pop(job_id, b""),
+            self._view.snapshot.shard_heads.get(job_id, ()),
+        )
+        if (round_id, compute_digest(content)) in ((h.round_id, h.plan_digest) for h in heads):
+            return decode_record(content, PlannedRound)
         planned = await read_planned_round(self._view.store, job_id, round_id)
         self._get_live_round(job_id, round_id)
         return planned
@@ -85,11 +98,7 @@ class RoundCache:
         job = self._view.snapshot.get_job(job_id)
         self._get_live_round(job_id, round_id)
         # The plan exists only while the round is active, so `job.latest` is its base.
-        try:
-            planned = await self.load_plan(job_id, round_id)
-        except UnavailableError:
-            # The read may have preceded the opening, and its error can still be in the cache.
-            planned = await self._fetch_plan(job_id, round_id)
+        planned = await self._fetch_plan(job_id, round_id)
         members = await self._load_cohort(job_id, round_id)
         classes = dict(zip(members, planned.device_classes, strict=False))
         shards = dict(zip(members, planned.shard_indices, strict=True))
@@ -115,11 +124,12 @@ class RoundCache:
 
     def _evict_rounds(self, job_id: str, before: Job | None, job: Job | None) -> None:
         live_ids = {round_.round_id for round_ in job.live_rounds} if job else set()
+        if not (job and job.has_rounds):
+            self._staged_plans.pop(job_id, None)
         for round_ in before.live_rounds if before else ():
             if round_.round_id not in live_ids:
                 self._cohorts.pop((job_id, round_.round_id), None)
                 self._load_cohort.cache_invalidate(job_id, round_.round_id)
-                self.load_plan.cache_invalidate(job_id, round_.round_id)
                 self.load_round.cache_invalidate(job_id, round_.round_id)
 
 

@@ -45,6 +45,7 @@ from rookfl.node.peers.tasks import (
     PutCheckpoint,
     PutIncrement,
     RelayCheckpoint,
+    StagePlan,
     SumSlices,
 )
 from rookfl.node.peers.transport import PeerTransport
@@ -73,6 +74,7 @@ class Aggregator:
         self._model_parts = artifacts.model_parts
         self._relay = CheckpointRelay(view, transport, cluster_key)
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays, self._relay)
+        self._rounds = caches.rounds
         self._increments = IncrementReceiver(view, caches.rounds, self._checkpoints)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
         self._deriver = FileDeriver(view, transport, caches)
@@ -106,6 +108,9 @@ class Aggregator:
                 return msgspec.msgpack.encode(await shard.describe_last_checkpoint())
             case StageVersion():
                 self._prefetcher.stage_version(request.job_id, request.record)
+                return b""
+            case StagePlan():
+                self._rounds.stage_plan(request.job_id, request.content)
                 return b""
             case GetCheckpoint():
                 return self._checkpoints.get_checkpoint(request.digest)

@@ -241,7 +241,7 @@ class Shard:
         active = self._view.snapshot.get_job(head.job_id).active_round
         if active and active.budget and active.budget.seconds:
             self._opened_at = self._loop.time() - self._get_round_age()
-            self._planned_close_at = self._opened_at + active.budget.planned_close_seconds
+            self._planned_close_at = self._opened_at + active.budget.seconds
         self._value_count = self.context.protocol.value_count
         self._log = UploadLog(head.digest, get_max_log_size(self._value_count))
         self._invited_count = list(self.context.shard_indices.values()).count(head.index)

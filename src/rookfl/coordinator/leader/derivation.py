@@ -1,6 +1,6 @@
 """Derives a round's version from its checkpoints (journal/round-gap.md).
 
-Every coordinator derives a large version itself, which is faster than sending it the blobs. The
+A majority of the coordinators derives a large version, which is faster than sending the blobs. The
 result depends only on the round and the checkpoints' digests, so the work can precede the seal.
 """
 
@@ -32,6 +32,7 @@ from rookfl.core.quality.trends import RoundLevels
 from rookfl.core.records.evaluation import count_invalid_values
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import RoundPlan, decode_manifest
+from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.secure_rounds import derive_descriptor
 from rookfl.core.settings.optimizer import PluginConfig
@@ -50,6 +51,11 @@ from rookfl.system.step_timer import StepTimer
 from rookfl.system.tasks import has_failed, start_task
 
 logger = logging.getLogger(__name__)
+
+# The blobs of a smaller model reach a follower in about one round trip.
+_MIN_PARALLEL_MODEL_SIZE = 2**19
+# After a round's opening, whose assignments need the cores first.
+_PRELOAD_DELAY_SECONDS = 2.0
 
 Result = TypeVar("Result")
 
@@ -85,6 +91,11 @@ def allows_early_derivation(job: Job) -> bool:
     return not (job.is_private or is_plugin)
 
 
+def is_derived_in_parallel(job: Job) -> bool:
+    """Return whether followers derive the job's versions, and do not receive them."""
+    return allows_early_derivation(job) and job.latest.model_size >= _MIN_PARALLEL_MODEL_SIZE
+
+
 class VersionDeriver:
     """`heads` are those of the active round that have updates or outliers, in order of index.
 
@@ -104,7 +115,10 @@ class VersionDeriver:
         self._replicator = replicator
         # By job ID. A follower that becomes the leader continues with its own result.
         self._derivations: dict[str, _SharedDerivation] = {}
+        # By job ID: the active round's ID, and its inputs.
+        self._preloads: dict[str, tuple[int, asyncio.Task[_Inputs]]] = {}
         view.events.job_listeners.append(self._discard_derivation)
+        view.events.job_listeners.append(self._schedule_preload)
 
     async def derive_version(
         self,
@@ -196,7 +210,9 @@ class VersionDeriver:
         round_id, config, timer = job.active_round.round_id, job.config, StepTimer()
         reports: asyncio.Future[Accumulator] = asyncio.Future()
         reports_timer, arithmetic = StepTimer(), select_arithmetic(config)
-        inputs_task = start_task(self._load_inputs(job, round_id))
+        preloaded_id, inputs_task = self._preloads.pop(job.job_id, (0, None))
+        if inputs_task is None or preloaded_id != round_id or has_failed(inputs_task):
+            inputs_task = start_task(self._load_inputs(job, round_id))
 
         async def summarize_reports() -> SumSummary:
             inputs = await inputs_task
@@ -247,6 +263,27 @@ class VersionDeriver:
         )
         levels = inputs.reader.compute_levels(publication, summary, accumulator)
         return Derivation(publication, levels)
+
+    def _schedule_preload(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        previous, active = (item and item.active_round for item in (before, job))
+        if previous and active and previous.round_id == active.round_id:
+            return
+        if job_id in self._preloads:
+            self._preloads.pop(job_id)[1].cancel()
+        if active and not active.evaluation_id:
+            loop = asyncio.get_running_loop()
+            loop.call_later(_PRELOAD_DELAY_SECONDS, self._start_preload, job_id, active.round_id)
+
+    def _start_preload(self, job_id: str, round_id: int) -> None:
+        snapshot, node = self._view.snapshot, self._view.node
+        job = snapshot.jobs.get(job_id)
+        if not (job and (active := job.active_round) and active.phase is Phase.OPEN):
+            return
+        is_asked = is_derived_in_parallel(job) and node in snapshot.list_derivers(job_id)
+        if active.round_id == round_id and (
+            is_asked or snapshot.get_job_assignment(job_id).is_led_by(node)
+        ):
+            self._preloads[job_id] = round_id, start_task(self._load_inputs(job, round_id))
 
     async def _load_inputs(self, job: Job, round_id: int) -> _Inputs:
         parent = job.latest

@@ -27,8 +27,6 @@ from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.rounds.nodes import count_domains
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state import records
-from rookfl.storage.state.records import format_head_key
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.step_timer import StepTimer
@@ -215,20 +213,9 @@ class RoundOpener:
             )
             return start_round(current)[0] if is_unchanged else None
 
-        puts = {
-            records.format_shard_fence_key(job.job_id): round_.round_id,
-            records.format_plan_key(job.job_id, round_.round_id): PlannedRound(
-                unstored_cohort,
-                plan,
-                device_classes,
-                shard_indices,
-                attempt_keys,
-                holder_policy,
-                noise,
-            ),
-            **{format_head_key(head): head for head in start_round(job)[1]},
-        }
-        await self._writer.commit_change(snapshot, job.job_id, open_unchanged_round, puts)
+        setup, heads = (attempt_keys, holder_policy, noise), start_round(job)[1]
+        planned = PlannedRound(unstored_cohort, plan, device_classes, shard_indices, *setup)
+        await self._writer.open_round(snapshot, open_unchanged_round, planned, heads)
         timer.end_step("commit")
         logger.info("job %s: round %d opening seconds: %s", job.job_id, round_.round_id, timer)
 

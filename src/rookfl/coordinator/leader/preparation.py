@@ -15,7 +15,11 @@ import msgspec
 
 from rookfl.coordinator.leader.budgets import ArrivalCollector
 from rookfl.coordinator.leader.candidates import call_aggregators
-from rookfl.coordinator.leader.derivation import VersionDeriver, allows_early_derivation
+from rookfl.coordinator.leader.derivation import (
+    VersionDeriver,
+    allows_early_derivation,
+    is_derived_in_parallel,
+)
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator, Confirmations
 from rookfl.core.quality.trends import RoundLevels
@@ -36,8 +40,6 @@ from rookfl.system.tasks import has_failed, start_task
 
 logger = logging.getLogger(__name__)
 
-# The blobs of a smaller model reach a follower in about one round trip.
-_MIN_PARALLEL_MODEL_SIZE = 2**19
 _MAX_RECORD_AGE_SECONDS = 10.0
 # In multiples of node_timeout_seconds: how long the seal waits for a version in preparation.
 _SEAL_DEFERRAL_FACTOR = 2
@@ -101,8 +103,7 @@ class VersionPreparer:
         """
         view, task = self._view, self._early_task
         is_closed = self._early_round_id == active.round_id and self._early_digests
-        is_large = job.latest.model_size >= _MIN_PARALLEL_MODEL_SIZE
-        if not (task and is_closed and is_large):
+        if not (task and is_closed and is_derived_in_parallel(job)):
             return None
         end_time = active.phase_started_at + _SEAL_DEFERRAL_FACTOR * view.timeout_seconds
         while not task.done():
@@ -164,10 +165,10 @@ class VersionPreparer:
         active = job.active_round
         assert active is not None
         confirmations: Confirmations = {}
-        is_large = job.latest.model_size >= _MIN_PARALLEL_MODEL_SIZE
         # No owner replaces a lost copy of a sealed checkpoint, so the followers keep the result.
         is_late = self._view.clock.get_time() > active.phase_started_at + self._view.poll_seconds
-        if allows_early_derivation(job) and (is_large or (is_late and value_count is None)):
+        is_kept = allows_early_derivation(job) and is_late and value_count is None
+        if is_kept or is_derived_in_parallel(job):
             request = StoreVersion(job.job_id, active.round_id, heads, value_count)
             confirmations = self._replicator.request_derivations(job, request)
         try:

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from rookfl.coordinator.access.audit import prepare_guard_entry
 from rookfl.coordinator.evaluations.queue import remove_evaluation
+from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.evaluation_rounds import (
@@ -18,7 +19,8 @@ from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.gate_candidates import add_candidate
 from rookfl.core.rounds.guard import get_guard_state
-from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
+from rookfl.node.peers.tasks import StagePlan
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.storage.state import records
 from rookfl.storage.state.audit import HEAD_KEY
@@ -26,6 +28,7 @@ from rookfl.storage.state.evaluations import format_evaluation_key, format_recei
 from rookfl.storage.state.job_records import RoundRecord, is_round_change
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import compute_digest
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +40,8 @@ class JobWriter:
         self, view: ClusterView, transport: PeerTransport, task_group: asyncio.TaskGroup
     ) -> None:
         self._view = view
+        self._transport = transport
+        self._task_group = task_group
 
     async def commit_job(
         self,
@@ -90,6 +95,28 @@ class JobWriter:
                     return
                 attempted = view.snapshot.jobs[job_id]
                 await self._commit(view.snapshot, changed, puts, expected, delete_prefixes)
+
+    async def open_round(
+        self,
+        snapshot: Snapshot,
+        change: Callable[[Job], Job | None],
+        planned: PlannedRound,
+        heads: Sequence[ShardHead],
+    ) -> None:
+        """The aggregators get the plan beside the transaction, which saves them a read of it."""
+        job_id, round_id, content = (
+            heads[0].job_id,
+            heads[0].round_id,
+            records.encode_record(planned),
+        )
+        request, digest = StagePlan(job_id, content), compute_digest(content)
+        self._task_group.create_task(call_aggregators(self._view, self._transport, request))
+        puts = {
+            records.format_shard_fence_key(job_id): round_id,
+            records.format_plan_key(job_id, round_id): planned,
+            **{records.format_head_key(h): structs.replace(h, plan_digest=digest) for h in heads},
+        }
+        await self.commit_change(snapshot, job_id, change, puts)
 
     async def abandon_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
         """Retry while only the shards have changed since `snapshot`."""

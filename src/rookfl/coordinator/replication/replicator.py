@@ -30,7 +30,7 @@ from rookfl.tensors import Buffer
 
 logger = logging.getLogger(__name__)
 
-# For this long after a slow publication, every coordinator derives, and the fastest ones count.
+# For this long after a slow or failed publication, every coordinator derives each version.
 _LATENESS_SECONDS = 60.0
 
 # By coordinator name: the reply to `StoreVersion`.
@@ -54,7 +54,7 @@ class BlobReplicator:
         self._transport = transport
         self._store = store
         self._configured_urls = coordinator_urls
-        # The local time at which a majority without any spare coordinator was last slow.
+        # The local time of the last slow or failed publication.
         self._late_at = -math.inf
 
     @property
@@ -202,9 +202,14 @@ class BlobReplicator:
         names = sorted(self._rank_names(job), key=lambda name: name not in derivers)
         majority, loop = len(names) // 2 + 1, asyncio.get_running_loop()
         is_minimal, late_at = len(derivers) == majority, loop.time() + hedge_seconds
-        results = await call_hedged(
-            store_on, names, hedge_seconds=hedge_seconds * is_minimal, success_count=majority
-        )
+        try:
+            results = await call_hedged(
+                store_on, names, hedge_seconds=hedge_seconds * is_minimal, success_count=majority
+            )
+        except UnavailableError:
+            # The version may outlive its checkpoints and this leader, so all should have it.
+            self._late_at = loop.time()
+            raise
         if is_minimal and loop.time() >= late_at:
             self._late_at = loop.time()
         return dict(results)

@@ -339,6 +339,8 @@ class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
     refusal_buckets: bytes | UnsetType = UNSET
     # See `Progress`.
     total_weight: int | UnsetType = UNSET
+    # Of the round's encoded `PlannedRound`, which the leader sends beside the opening.
+    plan_digest: str | UnsetType = UNSET
 
 
 def select_summed_heads(heads: Sequence[ShardHead]) -> list[ShardHead]:

@@ -24,6 +24,13 @@ class StoredVersion(Struct, frozen=True):
     manifest_digest: str
 
 
+class StagePlan(PeerRequest, frozen=True):
+    """To an aggregator: the `PlannedRound` that is likely to open next. This only saves a read."""
+
+    job_id: str
+    content: bytes
+
+
 class CloseShard(PeerRequest, frozen=True):
     """To an owner, once etcd has the round as draining. The reply is a `ClosedShard`."""
 
