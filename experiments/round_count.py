@@ -42,7 +42,7 @@ def patch_early_budgets(round_ids):
 
     def open_patched_round(self, round_id, *arguments):
         coverage = budget.Coverage(float(np.interp(round_id, round_ids, [0.1, 0.5])))
-        with patch.object(budget, "_FULL_WORK_MAJORITY", coverage):
+        with patch.object(budget, "_MAJORITY_COVERAGE", coverage):
             return open_round(self, round_id, *arguments)
 
     return patch.object(timeline.Timeline, "open_round", open_patched_round)

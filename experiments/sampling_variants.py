@@ -40,7 +40,7 @@ def create_patches(key, value):
         case "ratio":
             return [patch.object(budget, "_MAX_ROW_FRACTION_RATIO", value)]
         case "majority":
-            return [patch.object(budget, "_FULL_WORK_MAJORITY", budget.Coverage(value))]
+            return [patch.object(budget, "_MAJORITY_COVERAGE", budget.Coverage(value))]
         case "offset":
             return [patch.object(sampling, "NORM_OFFSET", value)]
         case "exponent":

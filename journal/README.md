@@ -9,6 +9,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [invite-ahead](invite-ahead.md): Inviting ahead: a queue of stored cohorts, and reports in memory
 - [close-rule](close-rule.md): Closing a round, and growing the cohort
 - [closing-from-arrivals](closing-from-arrivals.md): A round closes or fails by its own arrivals
+- [shorter-rounds](shorter-rounds.md): Shorter early rounds, with a lower weight limit
+- [small-languages](small-languages.md): Cohorts of 2,000 and 600
 - [time-budget](time-budget.md): A time budget from ready reports
 - [unplanned-devices](unplanned-devices.md): Waiting for devices that follow no plan
 - [round-gap](round-gap.md): Between two rounds: overlap every step, and let etcd confirm

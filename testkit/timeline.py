@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import structs
 
 from rookfl.client.training_profile import round_example_count
-from rookfl.core.aggregation.convergence import get_work_level, should_cover_slow_groups
+from rookfl.core.aggregation.convergence import get_work_level
 from rookfl.core.devices.readiness import Member, ReadyReport
 from rookfl.core.devices.work_plan import plan_full_work, plan_work
 from rookfl.core.records import rounds
@@ -198,7 +198,7 @@ class VirtualRound:
         level, history = get_work_level(config, parent), timeline.get_history()
         self._usual_rates = estimate_completion_rates(select_recent_rounds(config, history))
         sizes = download.slow_size, upload_size
-        slow_arguments = should_cover_slow_groups(parent.version), plain_size
+        slow_arguments = parent.version, download.prefetch_size
         budget = choose_budget(config, self.members, level, history, *sizes, *slow_arguments)
         self.budget = add_copy_spacing(config, budget, self.members, level, download.model_size)
         for phone in self._phones:

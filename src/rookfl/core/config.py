@@ -61,8 +61,9 @@ MetricBound = Annotated[float, Meta(ge=-1e12, le=1e12)]
 _DEFAULT_TRAINING = {"proximal_mu": 0.01, "max_step_count": 4}
 _DEFAULT_METRIC_GOALS = {"accuracy": "max", "loss": "min"}
 _DEFAULT_QUORUM = 3000
-# A quorum of sampled updates holds at least the rows of this many whole ones (journal/sampling.md).
-_MIN_WHOLE_UPDATE_COUNT = 187.5
+# A smaller quorum has a higher least row fraction (journal/small-languages.md).
+_MIN_FULLY_SAMPLED_QUORUM = 300
+_FORMAT_5_WHOLE_UPDATE_COUNT = 187.5
 _MIN_ROW_FRACTION = 1 / 16
 # This is below the norm of any useful update, so every device uses its whole share of the budget.
 _PRIVATE_CLIP_NORM = 1e-6
@@ -280,9 +281,13 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
         # Rows that are chosen by their norms would reveal what secure aggregation hides.
         if self.privacy or self.secure_aggregation or self.upload_encoding == "float32":
             return 1.0
-        if self.min_row_fraction == "auto":
-            return min(1.0, max(_MIN_ROW_FRACTION, _MIN_WHOLE_UPDATE_COUNT / self.quorum))
-        return self.min_row_fraction
+        if self.min_row_fraction != "auto":
+            return self.min_row_fraction
+        ratio = _MIN_FULLY_SAMPLED_QUORUM / self.quorum
+        fraction = _MIN_ROW_FRACTION * ratio * ratio
+        if self.format_version <= 5:
+            fraction = _FORMAT_5_WHOLE_UPDATE_COUNT / self.quorum
+        return min(1.0, max(_MIN_ROW_FRACTION, fraction))
 
     @property
     def max_weight(self) -> int:

@@ -6,6 +6,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.coordinator.leader import budgets
+from rookfl.core.aggregation.convergence import get_slow_group_level
 from rookfl.core.config import JobConfig
 from rookfl.core.records.budgets import Convergence
 from rookfl.core.records.manifest import VersionRecord
@@ -26,5 +27,7 @@ async def test_restored_job_covers_slow_groups_after_30_versions(index, is_cover
     parent = mock.Mock(version=version, learning_state=mock.Mock(convergence=Convergence()))
     planner = budgets.BudgetPlanner(mock.Mock(get_history=list), mock.Mock())
     with mock.patch.object(budgets, "choose_budget", wraps=budgets.choose_budget) as choose_budget:
-        await planner.choose_budget(job, parent, [])
-    assert choose_budget.call_args.args[-1] is is_covered
+        await planner.choose_budget(
+            job, parent, mock.Mock(list_timed_members=list, prefetch_size=0)
+        )
+    assert get_slow_group_level(0.0, choose_budget.call_args.args[-1]) == is_covered

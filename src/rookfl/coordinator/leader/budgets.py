@@ -6,10 +6,10 @@ from collections import deque
 import msgspec
 
 from rookfl.coordinator.leader.candidates import call_aggregators
+from rookfl.coordinator.leader.cohorts import TrackedCohort
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.core.aggregation.convergence import get_work_level, should_cover_slow_groups
+from rookfl.core.aggregation.convergence import get_work_level
 from rookfl.core.config import JobConfig
-from rookfl.core.devices.readiness import Member
 from rookfl.core.placement.impairment import remove_impaired_rounds
 from rookfl.core.records.budgets import (
     ArrivalChanges,
@@ -101,8 +101,8 @@ class BudgetPlanner:
         # The download and upload sizes under a configuration. A job's tensors never change shape.
         self._sizes: tuple[JobConfig, tuple[int, int, int]] | None = None
 
-    async def choose_budget(self, job: Job, parent: Manifest, members: list[Member]) -> RoundBudget:
-        config = job.config
+    async def choose_budget(self, job: Job, parent: Manifest, cohort: TrackedCohort) -> RoundBudget:
+        config, members = job.config, cohort.list_timed_members()
         if job.ended_rounds and not self._collector.has_collected:
             await self._collector.collect_arrivals()
         has_reports = any(member.report for member in members)
@@ -117,8 +117,8 @@ class BudgetPlanner:
             history,
             download_size,
             upload_size,
-            should_cover_slow_groups(job.numbering.get_index(parent.version)),
-            prefetch_size=plain_size,
+            job.numbering.get_index(parent.version),
+            prefetch_size=cohort.prefetch_size,
             unsampled_size=unsampled_size,
         )
         return add_copy_spacing(config, budget, members, level, job.latest.model_size)

@@ -61,10 +61,12 @@ class TrainingTask(Task):
         config, state, members = job.config, latest.learning_state, cohort.list_members()
         relaxation = choose_relaxation(config, latest, job.last_training_round)
         if early := await self._classifier.get_result(job, latest, cohort):
-            cells = count_cells(members, early.device_classes)
-            plan = await asyncio.to_thread(derive_plan, config, state, cells, relaxation)
+            cells, is_short = count_cells(members, early.device_classes), early.budget.is_short
+            plan = await asyncio.to_thread(
+                derive_plan, config, state, cells, relaxation, bool(is_short)
+            )
             return TaskPlan(plan, early.device_classes, early.budget)
-        budget = await self._budgets.choose_budget(job, latest, cohort.list_timed_members())
+        budget = await self._budgets.choose_budget(job, latest, cohort)
         plan, device_classes = await asyncio.to_thread(
             plan_round, config, state, members, budget, relaxation
         )

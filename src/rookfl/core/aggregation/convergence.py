@@ -23,6 +23,9 @@ _FAST_STEP_COUNT = 30
 _GROWTH_ROUND_COUNT = 16
 # No later round corrects the last versions of a job with a `max_version`.
 _FINAL_ROUND_COUNT = 5
+# Only the first steps are large beside the noise of few examples (journal/shorter-rounds.md).
+_MIN_MAJORITY_RATIO = 4
+_FIRST_DOUBLING_INDEX, _DOUBLING_ROUND_COUNT = 11, 6
 
 
 def advance_convergence(
@@ -48,11 +51,18 @@ def get_work_level(config: JobConfig, parent: Manifest) -> float:
     if is_final or config.short_round_count == 0:
         return 1.0
     if convergence := parent.learning_state.convergence:
-        return convergence.level
+        # The loss is noisy, so the first rises cost little time.
+        return convergence.level**2
     level = (parent.optimizer_step_count - _FAST_STEP_COUNT) / _GROWTH_ROUND_COUNT
     return min(1.0, max(0.0, level))
 
 
-def should_cover_slow_groups(parent_index: int) -> bool:
+def get_slow_group_level(work_level: float, parent_index: int) -> float:
     """The loss cannot decide this, because it omits the devices that a short round leaves out."""
-    return parent_index >= _FAST_STEP_COUNT
+    return 1.0 if parent_index >= _FAST_STEP_COUNT else work_level
+
+
+def get_majority_ratio(parent_index: int) -> float:
+    """Return how many minimal updates' examples the median device has time for, at work level 0."""
+    doubling_count = max(0, parent_index - _FIRST_DOUBLING_INDEX) / _DOUBLING_ROUND_COUNT
+    return _MIN_MAJORITY_RATIO * math.pow(2, min(doubling_count, 64))

@@ -53,7 +53,7 @@ def plan_round(
     """Return the plan and each member's device class."""
     device_classes = classify_members(config, members, budget)
     cell_counts = count_cells(members, device_classes)
-    plan = derive_plan(config, state, cell_counts, relaxation)
+    plan = derive_plan(config, state, cell_counts, relaxation, bool(budget and budget.is_short))
     return plan, device_classes
 
 
@@ -77,9 +77,11 @@ def derive_plan(
     state: LearningState,
     cell_counts: Mapping[Cell, int],
     relaxation: Relaxation,
+    is_short: bool = False,
 ) -> RoundPlan:
     """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
     plan = create_unweighted_plan(config, state, cell_counts, relaxation)
+    plan = structs.replace(plan, is_short=is_short)
     plan = round_weights.add_weights(config, state, plan, cell_counts)
     if config.privacy:
         plan = bound_plan(plan)

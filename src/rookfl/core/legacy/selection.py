@@ -25,7 +25,7 @@ class Arithmetic(NamedTuple):
     remove_tensor_rules: Callable[..., RoundPlan] = tensor_scales.remove_tensor_rules
     derive_plan: Callable[..., RoundPlan] = planning.derive_plan
     # The further arguments of `derive_plan`, which only the plan itself records.
-    get_plan_inputs: Callable[[RoundPlan], tuple[object, ...]] = lambda _: ()
+    get_plan_inputs: Callable[[RoundPlan], tuple[object, ...]] = lambda plan: (plan.is_short,)
     compute_weight: Callable[..., int] = planning.compute_weight
     advance_learning_state: Callable[..., LearningState] = planning.advance_learning_state
     summarize_updates: Callable[..., publication.RoundSummary] = (

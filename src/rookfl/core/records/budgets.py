@@ -62,6 +62,8 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
     copy_spacing: float | None = None
     # From 0 for the shortest budget to 1 for full work.
     work_level: float = 0.0
+    # The round is early and has the shortest budget, so its plan has the lower weight limit.
+    is_short: bool | msgspec.UnsetType = msgspec.UNSET
     row_fractions: RowFractions = ALL_ROWS
     # An evaluation stays open for up to this long after `deadline_seconds`, while reports arrive.
     extension_seconds: float = 0.0

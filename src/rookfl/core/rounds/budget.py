@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET
 
+from rookfl.core.aggregation.convergence import get_majority_ratio, get_slow_group_level
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member
 from rookfl.core.devices.work_plan import (
@@ -32,11 +33,14 @@ from rookfl.core.rounds.coverage import (
     cover_times,
     interpolate_seconds,
 )
+from rookfl.core.rounds.pipeline import estimate_prefetch_seconds
 
 # For all devices, and for one stratum.
 _REPORT_COVERAGES = Coverage(0.98), Coverage(0.9, base_level=0.75)
+# A quorum of minimal updates should have this many examples.
+_QUORUM_EXAMPLE_COUNT = 12_000
 # Otherwise small transfers would leave most devices with one small step.
-_FULL_WORK_MAJORITY = Coverage(0.5)
+_MAJORITY_COVERAGE = Coverage(0.5)
 # Pauses of devices and servers are not small beside a shorter budget.
 _MIN_BUDGET_SECONDS = 2.0
 # A fault during a prefetch slows one cohort's reports, so a larger increase must be repeated.
@@ -68,22 +72,22 @@ def choose_budget(
     history: Sequence[RoundArrivals],
     download_size: int,
     upload_size: int,
-    covers_slow_groups: bool = False,
+    parent_index: int = 0,
     prefetch_size: int = 0,
     unsampled_size: int = 0,
 ) -> RoundBudget:
     """Return the budget of a training round. An evaluation round has `RoundBudget()`.
 
     `work_level` is from `get_work_level`, and `history` has the earlier rounds, oldest first.
-    With `covers_slow_groups`, a slow group's minimal update fits at every work level.
+    `parent_index` is the number of versions before the one that the round trains.
     """
     if config.goal_count is not None or config.close_tail_fraction == 0:
         return RoundBudget()
     recent = select_recent_rounds(config, history)
-    slow_level = 1.0 if covers_slow_groups else work_level
+    slow_level = get_slow_group_level(work_level, parent_index)
     unplanned_seconds = estimate_unplanned_seconds(recent, slow_level)
     sizes = download_size, upload_size, prefetch_size, unsampled_size
-    reported_seconds, updates = _fit_reports(config, members, work_level, slow_level, *sizes)
+    reported_seconds, updates = _fit_reports(config, members, work_level, parent_index, *sizes)
     # A budget would let one device's data change the updates of others, which no noise covers.
     if reported_seconds is None or config.privacy:
         return RoundBudget(unplanned_close_seconds=unplanned_seconds)
@@ -104,6 +108,7 @@ def choose_budget(
         upload_size=upload_size,
         unsampled_size=unsampled_size or UNSET,
         work_level=work_level,
+        is_short=slow_level == 0 or UNSET,
         row_fractions=_fit_row_fractions(config, work_level, updates, seconds),
     )
 
@@ -133,7 +138,7 @@ def _fit_reports(
     config: JobConfig,
     members: Sequence[Member],
     work_level: float,
-    slow_level: float,
+    parent_index: int,
     download_size: int,
     upload_size: int,
     prefetch_size: int,
@@ -141,7 +146,7 @@ def _fit_reports(
 ) -> tuple[float | None, list[_MinimalUpdate]]:
     """Return the budget that the reports alone ask for, and the updates that fit the deadline.
 
-    The budget is None if no device follows a plan. `slow_level` is the work level of slow groups.
+    The budget is None if no device follows a plan.
     """
     updates: list[_MinimalUpdate] = []
     training = config.assigned_training
@@ -150,6 +155,10 @@ def _fit_reports(
     sampled_seconds: list[float] = []
     needed_seconds: list[float] = []
     row_fractions = choose_row_fractions(config, 0.0)
+    min_count = max(MIN_EXAMPLE_COUNT, _QUORUM_EXAMPLE_COUNT / config.quorum)
+    majority_count = get_majority_ratio(parent_index) * min_count
+    speeds = [member.report.download_bytes_per_second for member in members if member.report]
+    lead_seconds = estimate_prefetch_seconds(config, speeds, len(speeds), prefetch_size)
     for member in members:
         if (report := member.report) and is_plannable(report):
             assert report.examples_per_second is not None
@@ -161,28 +170,32 @@ def _fit_reports(
             seconds = min(count, MIN_EXAMPLE_COUNT) / report.examples_per_second
             update = _MinimalUpdate(transfer_seconds + seconds, upload_seconds)
             seconds = update.estimate_seconds(row_fractions[0])
-            min_seconds[member.stratum].append(seconds)
+            # A small quorum is limited by noise, so it trains in the time that sampling saves.
+            added_count = max(0.0, min(count, min_count) - MIN_EXAMPLE_COUNT)
+            saved_seconds = upload_seconds - least_seconds
+            added_seconds = min(added_count / report.examples_per_second, saved_seconds)
+            min_seconds[member.stratum].append(seconds + added_seconds)
             if seconds <= config.deadline_seconds:
                 updates.append(update)
-                # A device is invited one round ahead, so two rounds must also hold its prefetch.
-                prefetch_seconds = estimate_transfer_seconds(report, prefetch_size, 0)
-                seconds = max(seconds, (seconds + prefetch_seconds) / 2)
+                # A round must also hold the part of a prefetch that its opening does not wait for.
+                seconds += max(0.0, prefetch_size / report.download_bytes_per_second - lead_seconds)
                 needed_seconds += [seconds] if seconds <= config.deadline_seconds else []
-            training_seconds = count / report.examples_per_second
-            seconds = transfer_seconds + training_seconds
-            full_seconds[member.stratum].append((seconds + upload_seconds) / PLANNED_FRACTION)
-            share_seconds = training_seconds * UPLOAD_SHARE / (1 - UPLOAD_SHARE)
-            seconds += min(max(share_seconds, least_seconds), most_seconds)
+            seconds = transfer_seconds + count / report.examples_per_second + upload_seconds
+            full_seconds[member.stratum].append(seconds / PLANNED_FRACTION)
+            seconds = min(count, majority_count) / report.examples_per_second
+            share_seconds = seconds * UPLOAD_SHARE / (1 - UPLOAD_SHARE)
+            seconds += transfer_seconds + min(max(share_seconds, least_seconds), most_seconds)
             sampled_seconds.append(seconds / PLANNED_FRACTION)
     if not min_seconds:
         return None, []
     shortest = max(
         _MIN_BUDGET_SECONDS,
         cover_strata(min_seconds.values(), *_REPORT_COVERAGES),
-        cover_times(sampled_seconds, _FULL_WORK_MAJORITY),
+        cover_times(sampled_seconds, _MAJORITY_COVERAGE),
     )
     slow_seconds = cover_slow_groups(needed_seconds, len(updates)) / PLANNED_FRACTION
     longest = cover_strata(full_seconds.values(), *_REPORT_COVERAGES)
+    slow_level = get_slow_group_level(work_level, parent_index)
     seconds = max(
         interpolate_seconds(shortest, min(limit, config.deadline_seconds), level)
         for limit, level in ((longest, work_level), (slow_seconds, slow_level))

@@ -25,8 +25,8 @@ from rookfl.core.weighting import completion, main_effects, measured_weights
 from rookfl.core.weighting.main_effects import Feature, Values
 from rookfl.core.weighting.weight_limit import compute_max_weight
 
-# With fewer updates, one device would have too much effect on the direction and on a class.
-_MIN_QUORUM = 1000
+# With fewer updates, a class is too small for a factor (journal/small-languages.md).
+_MIN_QUORUM, _FORMAT_5_MIN_QUORUM = 250, 1000
 # The octiles of the standard normal distribution.
 _STANDARD_BOUNDS = (-1.15, -0.67, -0.32, 0.0, 0.32, 0.67, 1.15)
 _CLASS_COUNT = len(_STANDARD_BOUNDS) + 1
@@ -145,7 +145,8 @@ def has_direction_classes(config: JobConfig) -> bool:
     In a secure job, no server has an update to classify.
     """
     is_hidden = config.privacy or config.secure_aggregation
-    return config.correct_dropout and not is_hidden and config.quorum >= _MIN_QUORUM
+    min_quorum = _FORMAT_5_MIN_QUORUM if config.format_version <= 5 else _MIN_QUORUM
+    return config.correct_dropout and not is_hidden and config.quorum >= min_quorum
 
 
 def _multiply_weight(weight: int, factor: int) -> int:

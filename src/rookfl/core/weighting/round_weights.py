@@ -30,9 +30,11 @@ def add_weights(
         return structs.replace(plan, strata=strata)
     rows, counts = completion.create_cell_rows(cells), np.array([cell_counts[c] for c in cells])
     weights = normalize_weights(measured_weights.compute_weights(config, state, cell_counts, rows))
-    floor, cap = find_weight_range(weights, counts, config.quorum)
+    # An operator's shares apply from the first round.
+    is_short = plan.is_short and not config.population_shares
+    floor, cap = find_weight_range(weights, counts, config.quorum, is_short)
     # Only a large plain job has updates that are predictable enough, and weights that it can see.
-    can_raise_cap = direction_classes.has_direction_classes(config)
+    can_raise_cap = direction_classes.has_direction_classes(config) and not is_short
     missing = (state.groups or GroupStatistics()).missing
     expected_counts = counts / completion.predict_represented_counts(missing, rows)
     max_weight = None

@@ -16,6 +16,8 @@ from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.weighting.main_effects import Values
 
 _MAX_RELATIVE_WEIGHT = 12.0
+# A short budget leaves the heaviest devices with the noisiest updates (journal/shorter-rounds.md).
+_MAX_SHORT_RELATIVE_WEIGHT = 4.0
 # In multiples of the expected mean. It is lower, so that a round reaches its weight quorum.
 _MAX_EXPECTED_RELATIVE_WEIGHT = 10.0
 # A round risks missing a weight quorum only if a lower cap would remove this share of its weight.
@@ -25,15 +27,16 @@ _MAX_CAP_RATIO = 2
 
 
 def find_weight_range(
-    weights: Values, invited_counts: NDArray[np.int64], quorum: int
+    weights: Values, invited_counts: NDArray[np.int64], quorum: int, is_short: bool = False
 ) -> tuple[float, float]:
     """Return bounds within which no weight exceeds 12 times the mean of the lightest `quorum`.
 
-    So the limit holds for whichever updates arrive. A small cohort has a lower one.
+    So the limit holds for whichever updates arrive. A small or short round has a lower one.
     `weights` is a result of `normalize_weights`.
     """
     invited_total = int(invited_counts.sum())
-    limit = min(_MAX_RELATIVE_WEIGHT, math.sqrt(invited_total))
+    limit = _MAX_SHORT_RELATIVE_WEIGHT if is_short else _MAX_RELATIVE_WEIGHT
+    limit = min(limit, math.sqrt(invited_total))
     ordered = np.sort(np.repeat(weights, invited_counts))
     # With a low quorum, a few light devices would set the cap. They are raised instead.
     cap = min(1.0, _solve_cap(ordered[: max(quorum, (invited_total + 1) // 2)], limit))

@@ -238,8 +238,9 @@ def test_sample_is_refused_where_the_job_does_not_sample(options):
 
 def test_private_jobs_do_not_sample_and_small_rounds_sample_less():
     private = structs.replace(PRIVATE_CONFIG, min_row_fraction=0.1)
-    configs = private, JobConfig(cohort_size=300), JobConfig(cohort_size=1500), CONFIG
+    configs = private, JobConfig(cohort_size=150), JobConfig(cohort_size=300), CONFIG
     assert [config.row_fraction_limit for config in configs] == [1, 1, 0.25, 1 / 16]
+    assert JobConfig(cohort_size=1500, format_version=5).row_fraction_limit == 0.25
 
 
 def test_probabilities_sum_to_the_kept_count():

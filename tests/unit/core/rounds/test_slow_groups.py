@@ -40,9 +40,9 @@ def test_slow_group_is_counted_from_version_30_at_the_lowest_work_level(is_old_c
     assert np.mean(shares) > 0.6
 
 
-def test_slow_group_has_time_for_its_prefetch_in_two_rounds():
+def test_slow_group_has_time_for_the_prefetch_that_the_opening_does_not_wait_for():
     members = FAST_MEMBERS + create_members("en/0", 100, 2e4)
-    budget = choose_budget(JobConfig(), members, 0.0, [], SIZE // 10, SIZE, True, SIZE)
+    budget = choose_budget(JobConfig(), members, 0.0, [], SIZE // 10, SIZE, 30, SIZE)
     assert (SIZE + SIZE // 10) / 2e4 < 2 * budget.seconds < 2 * SIZE / 2e4
 
 
@@ -62,3 +62,9 @@ def test_few_stragglers_do_not_lengthen_rounds(is_old_client, step_count):
     assert (
         get_mean_seconds(run_rounds(stragglers, fleet, step_count=step_count)[4:]) < 1.15 * expected
     )
+
+
+def test_prefetch_that_the_opening_waits_for_does_not_lengthen_the_budget():
+    members = FAST_MEMBERS + create_members("en/0", 100, 1e5)
+    state = JobConfig(), members, 0.0, [], SIZE // 10, SIZE, 30
+    assert choose_budget(*state, SIZE).seconds == choose_budget(*state, 0).seconds

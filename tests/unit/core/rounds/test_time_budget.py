@@ -10,7 +10,7 @@ from msgspec import UNSET, structs
 from rookfl.core.aggregation.convergence import advance_convergence, get_work_level
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member, ReadyReport
-from rookfl.core.devices.work_plan import estimate_transfer_seconds
+from rookfl.core.devices.work_plan import estimate_transfer_seconds, plan_work
 from rookfl.core.records.budgets import GroupArrivals, RoundArrivals, RoundBudget, TimingClass
 from rookfl.core.records.manifest import LearningState
 from rookfl.core.records.rounds import Phase, Progress, Round
@@ -282,3 +282,24 @@ def test_only_a_large_round_with_its_usual_completion_rate_ignores_a_failover():
     for phase in (Phase.ABANDONED, Phase.EVALUATED):
         assert not is_nearly_complete(active, 3600, [structs.replace(previous, phase=phase)])
     assert not is_nearly_complete(active, 3600, [])
+
+
+def test_median_device_gets_its_full_work_only_after_the_first_versions():
+    members = [Member("en/0", True, ReadyReport(1e9, 1e9, 4, 64, follows_plan=True))] * 100
+    budgets = [choose_budget(JobConfig(), members, 0.0, [], 0, 0, n) for n in (0, 11, 17, 29, 30)]
+    plans = [plan_work(budget.seconds + 0.01, members[0].report, 0, 0, {}) for budget in budgets]
+    assert [plan.example_count for plan in plans] == [16, 16, 32, 64, 64]
+    assert [bool(budget.is_short) for budget in budgets] == [True] * 4 + [False]
+
+
+@pytest.mark.parametrize(
+    ("quorum", "upload_size", "expected_count"), [(3000, 10**6, 4), (300, 10**6, 40), (300, 0, 4)]
+)
+def test_slow_devices_of_a_small_quorum_train_in_the_time_that_sampling_saves(
+    quorum, upload_size, expected_count
+):
+    slow, fast = (ReadyReport(1e9, 1e5 * n, 5 * n, 64, follows_plan=True) for n in (1, 100))
+    members = [Member("en/0", True, report) for report in (slow, fast, fast)] * 100
+    budget = choose_budget(JobConfig(quorum=quorum), members, 0.0, [], 0, upload_size)
+    expected = estimate_transfer_seconds(slow, 0, upload_size / 16) + expected_count / 5
+    assert budget.seconds == pytest.approx(max(2, expected), abs=0.01)

@@ -141,7 +141,7 @@ def test_zero_deltas_leave_the_weights_equal(monkeypatch):
     [
         (CONFIG, [1.0] * 9, True),
         (CONFIG, [2.0] * 4 + [1.0] * 5, False),
-        (structs.replace(CONFIG, quorum=999), [1.0] * 9, False),
+        (structs.replace(CONFIG, quorum=249), [1.0] * 9, False),
         (structs.replace(CONFIG, correct_dropout=False), [1.0] * 9, False),
         (
             JobConfig(privacy=PrivacyConfig(5, 1e-8), optimizer=WhitenedConfig(fine_tune=True)),

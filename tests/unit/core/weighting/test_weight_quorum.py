@@ -15,6 +15,7 @@ from rookfl.core.records.manifest import LearningState, decode_manifest
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
+from rookfl.core.weighting import measured_weights
 
 # Each device of the second locale should have about 28 times the weight of the others.
 SETTINGS = {
@@ -51,7 +52,7 @@ def publish_updates(update_counts):
 
 def test_weight_quorum_allows_weights_that_the_lightest_updates_would_not():
     assert get_weight_ratio(create_plan()) > 20
-    small = create_plan(structs.replace(CONFIG, quorum=999))
+    small = create_plan(structs.replace(CONFIG, quorum=249))
     assert get_weight_ratio(small) == pytest.approx(12, rel=0.01)
 
 
@@ -59,7 +60,7 @@ def test_weight_quorum_allows_weights_that_the_lightest_updates_would_not():
     "changes",
     [
         {"population_shares": {"locale": {"en": 0.6, "de": 0.4}}},
-        {"quorum": 999},
+        {"quorum": 249},
         {"privacy": PrivacyConfig(5, 1e-8), "optimizer": WhitenedConfig(fine_tune=True)},
     ],
     ids=["low_weights", "small", "private"],
@@ -96,3 +97,14 @@ def test_share_is_bounded_and_the_expected_updates_reach_the_weight_quorum(group
     assert weights[-1] / min_total <= 24 / 1000
     assert weights[-1] / max(plan.weight_quorum or 0, min_total) <= 12 / 1000
     assert (plan.weight_quorum or 0) <= 0.84 * 1000 * weights.mean()
+
+
+@pytest.mark.parametrize("has_shares", [False, True])
+def test_short_round_has_a_lower_limit_unless_the_job_sets_the_shares(monkeypatch, has_shares):
+    monkeypatch.setattr(measured_weights, "compute_weights", lambda *_: np.array([28.0, 1.0]))
+    config = CONFIG if has_shares else structs.replace(CONFIG, population_shares={})
+    cell_counts = {(name, 0): count for name, count in INVITED_COUNTS.items()}
+    plan = planning.derive_plan(config, LearningState(1.0), cell_counts, "none", is_short=True)
+    expected = get_weight_ratio(create_plan()) if has_shares else 4
+    assert get_weight_ratio(plan) == pytest.approx(expected, rel=0.01)
+    assert bool(plan.weight_quorum) == has_shares

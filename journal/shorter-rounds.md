@@ -1,0 +1,50 @@
+# Shorter early rounds, with a lower weight limit
+
+## Problem
+
+The main job's budget was 6.6 s, although its slowest phones' minimal update needs 4.2 s. The rest came from the rule that gives the median phone its full work.
+From version 30 a round then took 19 s instead of 7.6, and 28 s instead of 7 on heavy-tailed links, often before the target.
+
+All figures are from complete in-process rounds on the virtual clock, with 1 s between rounds, and validation users.
+A cell has the rounds and seconds until the mean of three versions reaches the target, interpolated. Under two rounds is noise. The optimizer is that of 219e93de.
+`heavy` has text with a sigma of 1.4, links from 0.5 Mbit/s and another language.
+
+## Each change alone
+
+| Rule | `default` to 55.87, seeds 1 and 2 | `heavy` to 55.57 | Real-text LSTM to 15.5 |
+|---|---|---|---|
+| Before | 26.8, 215; 28.9, 230 | 33.1, 309 | 18.2, 193 |
+| A weight limit of 5 | 26.4, 211 | | |
+| No rule for the median phone | 37.6, 207; 35.9, 198 | | |
+| That, with a limit of 6 | 33.6, 186; 33.0, 183 | | |
+| With 4 | 31.0, 173; 30.4, 169 | about 42, 310 | **over 34**, over 188 |
+| With 2.5 | 30.6, 170; 30.0, 167 | | |
+| With 4, and a budget a fifth longer and 92% planned | 27.6, 180; 27.8, 181 | | |
+| With 4, and 92% planned | 28.8, 165; 31.4, 179 | | |
+| With 4, and 90% coverage | 33.1, 180; 32.9, 178 | | |
+| **As built** | 27.9, 183; 28.2, 185 | 33.8, 269 | 23.0, 159 |
+
+- **The short budget alone gains almost nothing.** A slow phone's 4 examples get the largest weights, and their noise costs 9 rounds. The lower limit takes 6 of them back.
+- **The limit must end.** With 4 throughout, `heavy` stayed at 56.0 with a lowest dialect of 46.6, against 57.2 and 52.3. It now ends when the budget begins to grow, or at version 30.
+- **Dropping the median's rule entirely is wrong for real text.** The LSTM reached 14.5 in 98 s instead of 144, and then stalled: it needed twice the rounds, and so twice the bytes and invitations, for no gain.
+  So the median phone has 16 examples at first, and twice as many every 6 versions from version 12. Starting at version 6 gave the LSTM 20.2 rounds and 160 s. The ramp costs `default` about 12 s, and saves it a tenth of its bytes.
+
+## Other ways to lower the weights' variance
+
+Each has the short budget. The last columns are generated cases of seed 8821, in seconds.
+
+| Rule | `default` | `heavy` | `hidden-1` to 55 | `slow-text-4` to 55.5 | `tiers-2` to 66 | `home-links-1` to 53 |
+|---|---|---|---|---|---|---|
+| Before, with the long budget | 215; 230 | 309 | 202 | 307 | 228 | 578 |
+| **A limit of 4** | 173; 169 | 310 | 190 | 161 | 126 | 335 |
+| The square root of the weights | 169; 182 | | | | | |
+| Equal weights within a stratum, which keeps its share | 171; 172 | 252 | 153 | 188 | 221 | 336 |
+| No correction for steps within a stratum | 182; over 197 | 266 | | | | |
+
+We expected equal weights within a stratum to win, since they have no bias where the strata are informative. They lose where the strata are not, so the plain limit was kept.
+
+## Late rounds
+
+- **The jump at version 30 was a mistake in one term.** Two rounds had to hold a slow group's prefetch, at the size of a plain copy. A preview has 3 bits per value instead of 8, and the opening already waits for it.
+  The budget now holds only the part of the real prefetch that the opening does not wait for. Round 36 of `default` takes 7.6 s instead of 19, and round 38 of `heavy` 11 s instead of 28.
+- **The budget grows with the square of the loss's level.** The reported loss is noisy, and each early step up cost 7% to 12% of a round. Full work is reached at the same round as before.
