@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 ACTIVITY_FILE = "activity.msgpack"
 
 _POLL_SECONDS = 1.0
+# Once no round, job or node has changed for this long, it is the interval between polls.
+_IDLE_SECONDS = 10.0
 _RETRY_SECONDS = 2.0
 _SAVE_SECONDS = 5.0
 
@@ -46,6 +48,7 @@ class ActivityMonitor:
         self._path = path
         self._snapshot = view.snapshot
         self._sequences: dict[str, int] = {}
+        self._active_at = time.monotonic()
         self._load_records()
         view.events.listeners.append(self._observe_snapshot)
         view.events.job_listeners.append(self.store.discard_old_attempts)
@@ -56,10 +59,16 @@ class ActivityMonitor:
             task_group.create_task(self._record_plans())
             # One task per node, so that a paused node delays no other.
             polls: dict[str, asyncio.Task[None]] = {}
+            polled_at = 0.0
             while True:
-                for name, node in self._view.snapshot.nodes.items():
-                    if name != self._view.node.name and (name not in polls or polls[name].done()):
-                        polls[name] = task_group.create_task(self._poll_node(node))
+                now, view = time.monotonic(), self._view
+                if view.snapshot.shard_heads or not view.is_connected:
+                    self._active_at = now
+                if now < self._active_at + _IDLE_SECONDS or now > polled_at + _IDLE_SECONDS:
+                    polled_at = now
+                    for name, node in view.snapshot.nodes.items():
+                        if name != view.node.name and (name not in polls or polls[name].done()):
+                            polls[name] = task_group.create_task(self._poll_node(node))
                 await asyncio.sleep(_POLL_SECONDS)
 
     def _observe_snapshot(self, snapshot: Snapshot) -> None:
@@ -74,6 +83,8 @@ class ActivityMonitor:
                 self._record_event(change)
             self._count_ended_rounds(before, snapshot)
         self.observed_at = now
+        if snapshot.changed_job_ids or snapshot.live_nodes != before.live_nodes:
+            self._active_at = now
         for job_id in snapshot.changed_job_ids:
             heads = snapshot.shard_heads.get(job_id)
             if heads and heads != before.shard_heads.get(job_id):
