@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import Mapping
@@ -30,6 +31,8 @@ from rookfl.system.disk_space import DiskSpace
 logger = logging.getLogger(__name__)
 
 _INTERVAL_SECONDS = 1.0
+# Every coordinator observes the same attempts, so a peer has others only after an outage.
+_INTERVALS_PER_FETCH = 5
 
 
 class AttemptArchiver:
@@ -60,12 +63,13 @@ class AttemptArchiver:
         with contextlib.closing(self._archive):
             with contextlib.suppress(UnavailableError):
                 self._unchecked_job_ids.update(await asyncio.to_thread(self._archive.list_job_ids))
-            while True:
+            for index in itertools.count():
                 await asyncio.sleep(_INTERVAL_SECONDS)
                 try:
                     await self._flush_records()
                     if self._view.is_connected:
-                        await self._fetch_from_peers()
+                        if index % _INTERVALS_PER_FETCH == 0:
+                            await self._fetch_from_peers()
                         await self._purge_deleted_jobs()
                 except UnavailableError as error:
                     logger.warning("cannot update the archive of attempts: %s", error)

@@ -24,7 +24,8 @@ logger = logging.getLogger(__name__)
 
 ACTIVITY_FILE = "activity.msgpack"
 
-_POLL_SECONDS = 1.0
+# As often as the dashboard refreshes.
+_POLL_SECONDS = 1.5
 # Once no round, job or node has changed for this long, it is the interval between polls.
 _IDLE_SECONDS = 10.0
 _RETRY_SECONDS = 2.0

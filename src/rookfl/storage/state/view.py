@@ -159,12 +159,9 @@ class ClusterView:
 
     async def read(self) -> Snapshot:
         """Return a snapshot from a transaction that starts after this call. Callers share it."""
-        started_count = self._started_count
-        self.request_read()
-        while self._snapshot_number <= started_count:
-            self.check_connection()
-            await self.events.changed.wait()
-        return self.snapshot
+        if self.node.role == "coordinator":
+            self.request_read()
+        return await self.read_since(self._started_count)
 
     @property
     def transaction_count(self) -> int:
@@ -173,7 +170,7 @@ class ClusterView:
     async def read_since(self, transaction_count: int, is_deferrable: bool = False) -> Snapshot:
         """Like a `read` that began when `self.transaction_count` had this value.
 
-        It can wait longer, so that a stream of devices does not cause a stream of transactions.
+        Transactions are spaced, so that a stream of devices does not cause a stream of them.
         """
         while self._snapshot_number <= transaction_count:
             self.check_connection()
