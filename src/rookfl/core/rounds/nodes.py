@@ -52,7 +52,7 @@ class Membership(Struct, frozen=True, array_like=True):
     checksum: int
 
 
-class Heartbeat(Struct, frozen=True):
+class Heartbeat(Struct, frozen=True, omit_defaults=True):
     instance: str
     cluster_time: float
     is_ready: bool

@@ -272,6 +272,8 @@ class EtcdStore(MetadataStore):
                         started_at = loop.time()
                         await self._post_request(index, "txn", body)
                         latency_seconds = min(latency_seconds, loop.time() - started_at)
+                        if latency_seconds < _MIN_GAIN_SECONDS / 2:
+                            break
             return latency_seconds
 
         interval_seconds = self._timeout_seconds
@@ -280,11 +282,13 @@ class EtcdStore(MetadataStore):
             if self._choice_requested.is_set():
                 self._choice_requested.clear()
                 interval_seconds = self._timeout_seconds / 2
-            latencies = await asyncio.gather(*map(measure_latency, range(len(self._endpoints))))
-            # A change of member costs one scan of the state.
-            gain_seconds = latencies[self._preferred_index % len(latencies)] - min(latencies)
-            if gain_seconds > _MIN_GAIN_SECONDS:
-                self._preferred_index = latencies.index(min(latencies))
+            if await measure_latency(self._preferred_index) > _MIN_GAIN_SECONDS:
+                indices = range(len(self._endpoints))
+                latencies = await asyncio.gather(*map(measure_latency, indices))
+                # A change of member costs one scan of the state.
+                gain_seconds = latencies[self._preferred_index % len(latencies)] - min(latencies)
+                if gain_seconds > _MIN_GAIN_SECONDS:
+                    self._preferred_index = latencies.index(min(latencies))
             interval_seconds = min(2 * interval_seconds, _MAX_PROBE_INTERVAL_SECONDS)
 
     async def _read_page(self, index: int, key_range: KeyRange, revision: str) -> _RangeResponse:
