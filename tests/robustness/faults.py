@@ -159,6 +159,15 @@ class FaultInjector:
         time.sleep(max(fault.delay_seconds, self._start_time + fault.at_seconds - get_time()))
         # Finding a leader takes requests, which would delay the fault beyond its trigger.
         leaders = {"leader": cluster.find_leader(), "etcd_leader": cluster.find_etcd_leader()}
+        if any("job_leader" in action.targets for action in fault.actions):
+
+            def find_job_leader() -> bool:
+                leaders["job_leader"] = cluster.find_job_leader()
+                return leaders["job_leader"] is not None
+
+            if not self._wait_until(find_job_leader, _TRIGGER_TIMEOUT_SECONDS):
+                self._report("P18", f"no job got a leader of its own before {fault}")
+                return False
         if not self._wait_until(
             lambda: len(follower.accepted_ids) >= fault.at_accepted_count, _TRIGGER_TIMEOUT_SECONDS
         ):

@@ -211,6 +211,13 @@ class IsolatedCluster(LocalCluster):
         status = self._call_operator(self.operator_urls, OperatorClient.get_cluster)
         return status and status.leader
 
+    def find_job_leader(self) -> str | None:
+        """Return the coordinator other than the cluster's leader that leads the most jobs."""
+        jobs = self._call_operator(self.operator_urls, OperatorClient.list_jobs) or ()
+        excluded = None, self.find_leader()
+        counts = Counter(job.leader for job in jobs if job.leader not in excluded)
+        return max(counts, key=counts.__getitem__, default=None)
+
     def find_etcd_leader(self) -> str | None:
         async def query_members() -> str | None:
             async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(1)) as session:

@@ -46,6 +46,7 @@ class Action(Settings, frozen=True):
 
     The roles are `leader`, `etcd_leader`, `follower`, `coordinator`, `aggregator`, `domain` (the
     aggregators of one failure domain), `key_holder` and `all`. A role does not choose a node twice.
+    A fault of the role `job_leader` waits until some job has another leader than the cluster.
     """
 
     kind: FaultKind
