@@ -1,4 +1,4 @@
-"""The check-ins of a steered job over hours (journal/pace-steering.md).
+"""The check-ins of a steered job over hours (journal/own-slots.md).
 
     python -m experiments.pace_steering SCENARIO
 
@@ -26,6 +26,7 @@ def print_rows(model, *durations):
             f"{model.now:6.0f} s: period {model.job.pacing.period_seconds:7.1f} s, "
             f"round {seconds / round_count:5.1f} s, "
             f"{FULL_COHORT_SIZE / size * connection_count / seconds:5.0f} connections/s, "
+            f"{counts['candidates'] / round_count / size:5.2f} candidates and "
             f"{connection_count / round_count / size:5.2f} per invitation",
             shares if len(shares) > 1 else "",
             flush=True,
@@ -60,6 +61,24 @@ def run_reconnection(model, count):
     model.remove_devices(count)
     model.add_devices("polite", count, 60, **SIMULATED_PHONE)
     print_rows(model, 70, 70, 70, 140, 280, 700)
+
+
+def run_departure(model, count):
+    """A second fleet arrives within 60 s, and leaves 60 s later."""
+    model.add_devices("polite", count, 300, **SIMULATED_PHONE)
+    print_rows(model, 1800)
+    model.add_devices("storm", count, 60, **SIMULATED_PHONE)
+    print_rows(model, 10, 50, 60)
+    model.remove_devices(count, "storm")
+    print_rows(model, 35, 35, 70, 140, 700)
+
+
+def run_exodus(model, count):
+    """Three quarters of the fleet leave at once."""
+    model.add_devices("polite", count, 300, session_seconds=3600)
+    print_rows(model, 1800)
+    model.remove_devices(count * 3 // 4)
+    print_rows(model, 35, 35, 70, 140, 700)
 
 
 def run_pause(model, count, pause_seconds=7200):
@@ -97,10 +116,16 @@ def run_swing(model, count):
 
 
 def run_experiment(
-    scenario: str, cohort_size: int = 240, full_device_count: int = 800_000, seed: int = 1
+    scenario: str,
+    cohort_size: int = 240,
+    full_device_count: int = 800_000,
+    seed: int = 1,
+    cdn: bool = False,
+    stored_period_seconds: float = 0.0,
 ) -> None:
+    SIMULATED_PHONE["stored_period_seconds"] = stored_period_seconds
     count = full_device_count * cohort_size // FULL_COHORT_SIZE
-    globals()[f"run_{scenario}"](PacingModel(cohort_size, seed=seed), count)
+    globals()[f"run_{scenario}"](PacingModel(cohort_size, seed=seed, has_cdn=cdn), count)
 
 
 if __name__ == "__main__":

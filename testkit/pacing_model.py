@@ -13,11 +13,13 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import structs
 
+from rookfl.client.slots import apply_rate, find_slot_time, find_wake_time
 from rookfl.core.config import JobConfig
-from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, SlotSet, find_steered_slots
+from rookfl.core.devices.slots import SlotSet, derive_slot_key, find_steered_slots, get_wake_period
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import pipeline, steering, transitions
 from rookfl.core.versions.publication import create_initial_version
+from rookfl.protocol.device import SlotRate, SlotSchedule
 
 TICK_SECONDS = 0.5
 _JOB_KEY = b"job key"
@@ -36,6 +38,9 @@ class Device:
     leaves_after_round: bool = False
     # As in the simulator, the next device arrives only within this one's last retry window.
     is_replaced_late: bool = False
+    # If set, each session starts with the slots of this period from an earlier day.
+    stored_period_seconds: float = 0.0
+    schedule: SlotSchedule | None = None
     is_removed: bool = False
     device_id: str = ""
     session_end: float = 0.0
@@ -44,9 +49,12 @@ class Device:
 
 
 class PacingModel:
-    """`counts` has "connections", "rounds", and "invitations" and "seconds" by group."""
+    """`counts` has totals such as "rounds", and "invitations" and "seconds" by group."""
 
-    def __init__(self, cohort_size, round_seconds=7.0, prefetch_seconds=20.0, seed=1):
+    def __init__(
+        self, cohort_size, round_seconds=7.0, prefetch_seconds=20.0, seed=1, has_cdn=False
+    ):
+        self._has_cdn = has_cdn
         config = JobConfig(cohort_size=cohort_size)
         record = create_initial_version("job", config, {"w": np.zeros(1, np.float32)}).record
         self.job = transitions.create_job("job", "salt", config, record, 0.0)
@@ -54,7 +62,7 @@ class PacingModel:
         self._round_seconds, self._prefetch_seconds = round_seconds, prefetch_seconds
         self._random, self._numbers = random.Random(seed), itertools.count()
         self._controller = steering.PeriodController(self.job, 0.0)
-        self._seen_slots, self._used_slots, self._new_tags = SlotSet(), SlotSet(), []
+        self._seen_slots, self._used_slots, self._new_tags = SlotSet(), SlotSet(), {}
         self._events, self._available_counts = [], Counter()
         self._candidates, self._cohorts, self._round_end = [], deque(), 0.0
 
@@ -63,8 +71,9 @@ class PacingModel:
             self.devices.append(device := Device(group, **behavior))
             self._schedule_check_in(device, self.now + ramp_seconds * index / count)
 
-    def remove_devices(self, count):
+    def remove_devices(self, count, first_group=None):
         self._random.shuffle(self.devices)
+        self.devices.sort(key=lambda device: device.group == first_group)
         for _ in range(count):
             device = self.devices.pop()
             device.is_removed = True
@@ -91,8 +100,13 @@ class PacingModel:
                 if not device.is_removed:
                     self._check_in(device, time)
             self._advance_rounds()
-            count, self._new_tags = self._seen_slots.add_tags(self._new_tags, self.now), []
-            pacing = self._controller.update_pacing(self.job, count, 1.0, self.now)
+            slots = [
+                self._new_tags[tag] for tag in self._seen_slots.add_tags(self._new_tags, self.now)
+            ]
+            pacing, self._new_tags = (
+                self._controller.update_pacing(self.job, slots, 1.0, self.now),
+                {},
+            )
             self.job = structs.replace(self.job, pacing=pacing)
             for group, count in self._available_counts.items():
                 self.counts["seconds", group] += count * TICK_SECONDS
@@ -103,25 +117,59 @@ class PacingModel:
             self._available_counts[device.group] += not device.device_id
             device.device_id = str(next(self._numbers))
             device.session_end = time + device.session_seconds * self._random.expovariate(1)
-            device.needs_connection = True
+            device.needs_connection, device.schedule = True, None
+            if seconds := device.stored_period_seconds:
+                device.schedule = self._create_schedule(device, seconds, -86_400, -86_400)
+        if device.schedule and not self._confirm_slot(device, time):
+            return
         self.counts["connections"] += device.needs_connection
-        slots = find_steered_slots(_JOB_KEY, device.device_id, self.job.pacing, time)
+        slots = self._find_slots(device, time)
         if slots.tag not in self._used_slots:
             if time - slots.last_time <= steering.get_slot_lifetime(self.job, time):
-                self._new_tags.append(slots.tag)
+                self._new_tags[slots.tag] = time - slots.last_time, slots.period_seconds
             first_time = self.job.first_slot_time
             if first_time is not None and slots.last_time >= max(
-                first_time, time - SLOT_LIFETIME_SECONDS
+                first_time, time - self.job.pacing.lifetime_seconds
             ):
                 device.tag = slots.tag
+                self.counts["candidates"] += 1
                 self._candidates.append(device)
                 return
-        self._reject_device(device, time, next_time=slots.next_time)
+        self._reject_device(device, time, slots=slots)
 
-    def _reject_device(self, device, time, busy_seconds=0.0, next_time=None):
-        if next_time is None:
-            slots = find_steered_slots(_JOB_KEY, device.device_id, self.job.pacing, time)
-            next_time = slots.next_time
+    def _confirm_slot(self, device, time):
+        if self._has_cdn:
+            self.counts["rate reads"] += 1
+            seconds, lifetime_seconds = (
+                self.job.pacing.period_seconds,
+                self.job.pacing.lifetime_seconds,
+            )
+            rate = SlotRate(seconds, get_wake_period(seconds, True), lifetime_seconds)
+            device.schedule = apply_rate(device.schedule, rate, time)
+        if find_slot_time(device.schedule, time) <= time:
+            return True
+        wake_time = find_wake_time(device.schedule, time) + device.late_seconds
+        self._schedule_check_in(device, min(wake_time, device.session_end), True)
+        return False
+
+    def _create_schedule(self, device, period_seconds, time, next_time):
+        key, url = derive_slot_key(_JOB_KEY, device.device_id), "url" if self._has_cdn else None
+        wake_seconds = get_wake_period(period_seconds, self._has_cdn)
+        return SlotSchedule(key.hex(), period_seconds, time, next_time, None, url, wake_seconds)
+
+    def _find_slots(self, device, time):
+        key = derive_slot_key(_JOB_KEY, device.device_id)
+        return find_steered_slots(key, self.job.pacing, time, self._has_cdn)
+
+    def _reject_device(self, device, time, busy_seconds=0.0, slots=None):
+        slots = slots or self._find_slots(device, time)
+        if time - slots.last_time <= steering.SLOT_LIFETIME_SECONDS:
+            self._used_slots.add_tags([slots.tag], self.now)
+        next_time, seconds = slots.next_time, self.job.pacing.period_seconds
+        device.schedule = None
+        if self._has_cdn and math.isinf(device.poll_seconds):
+            device.schedule = self._create_schedule(device, seconds, time, next_time)
+            next_time = find_wake_time(device.schedule, time)
         wake_time = min(next_time + device.late_seconds, time + device.poll_seconds)
         if not device.is_replaced_late:
             wake_time = min(wake_time, device.session_end)

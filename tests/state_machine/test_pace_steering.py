@@ -9,7 +9,6 @@ from msgspec import structs
 from rookfl.core.devices.slots import MIN_PERIOD_SECONDS, Pacing
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.rounds.steering import PeriodController
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import Connection
 from tests.state_machine.invited_fleet import JOB_ID
 from tests.state_machine.scenarios import run_scenario
@@ -56,7 +55,6 @@ def test_fleet_of_one_cohort_is_not_slowed():
     run_fleet(check_fleet)
 
 
-@mark_known_bug("polling-gains-invitations", is_deterministic=False)
 def test_polling_gains_no_invitations():
     async def check_fleet(fleet):
         fleet.add_group("polite", 120, ramp_seconds=5)
@@ -64,8 +62,7 @@ def test_polling_gains_no_invitations():
         await asyncio.sleep(120)
         counts = fleet.invitation_counts
         assert counts.total() > 1000
-        with expect_bug():
-            assert 2 * counts["polling"] < 1.1 * counts["polite"]
+        assert 2 * counts["polling"] < 1.1 * counts["polite"]
 
     run_fleet(check_fleet, work_seconds=0.2)
 

@@ -38,3 +38,17 @@ aggregator:
   terminationGracePeriodSeconds: 300
   resources:
     requests: {cpu: 2, memory: 2Gi}
+
+selector:
+  # They keep a storm of first check-ins off the aggregators (docs/admission.md).
+  replicas: 0
+  # Required with replicas: the apps' entry URL. All selectors share it and one Service.
+  url: ""
+  serviceType: LoadBalancer
+  serviceAnnotations: {}
+  tlsSecretName: ""
+  storage: 1Gi
+  storageClassName: null
+  terminationGracePeriodSeconds: 15
+  resources:
+    requests: {cpu: 2, memory: 1Gi}

@@ -1,4 +1,4 @@
-"""The aggregator process."""
+"""The aggregator and selector processes."""
 
 import asyncio
 import functools
@@ -18,6 +18,7 @@ from rookfl.core.aggregation.masked_updates import compile_masked_kernels
 from rookfl.core.aggregation.packing import compile_packing
 from rookfl.core.aggregation.sampled_rows import compile_kernels
 from rookfl.core.aggregation.sketches import compile_sketch_kernels
+from rookfl.core.records.identifiers import Role
 from rookfl.http_server.server import Handler, serve_requests
 from rookfl.node.config import AggregatorConfig, ListenerConfig
 from rookfl.node.runtime import create_runtime
@@ -25,9 +26,13 @@ from rookfl.system.jit.compilation import compile_durably
 from rookfl.system.process.memory import collect_garbage
 
 
-async def run_aggregator(config: AggregatorConfig) -> None:
-    """Serve until cancelled, or drain after SIGTERM. An error in a task ends the process."""
-    async with create_runtime(config, "aggregator", config.failure_domain) as runtime:
+async def run_aggregator(config: AggregatorConfig, role: Role = "aggregator") -> None:
+    """Serve until cancelled, or drain after SIGTERM. An error in a task ends the process.
+
+    A selector is an aggregator to which no job is ever assigned (journal/selectors.md).
+    """
+    is_selector = role == "selector"
+    async with create_runtime(config, role, config.failure_domain) as runtime:
         disk_limit = config.upload_disk_bytes
         if disk_limit is None:
             disk_limit = runtime.disk_space.measure_total_bytes() // 2
@@ -59,7 +64,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
         def report_overload() -> None:
             monitoring.overload_seconds += 1
 
-        compile_durably(
+        kernels = (
             compile_kernels,
             compile_sketch_kernels,
             compile_masked_kernels,
@@ -67,17 +72,20 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             compile_copy_kernels,
             compile_encoder_kernels,
         )
+        if not is_selector:
+            compile_durably(*kernels)
         # A full collection would scan the compiler's objects too, and stall every request.
         gc.freeze()
         async with (
             runtime.serve_peers(aggregator.handle_peer_request, (), buffers.arrays.lease_buffer),
-            serve_requests(handlers, config.tls, report_overload) as table,
+            serve_requests(handlers, config.tls, report_overload, is_selector) as table,
             task_group,
         ):
             monitoring.connections = table.connections
             task_group.create_task(monitoring.metrics.run())
             task_group.create_task(runtime.monitor_disk())
-            task_group.create_task(runtime.monitor_health())
+            if not is_selector:
+                task_group.create_task(runtime.monitor_health())
             redirector = aggregator.check_ins.redirector
             task_group.create_task(redirector.evict_devices(table.reset_connections))
             task_group.create_task(key_guard.run())

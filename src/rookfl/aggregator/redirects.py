@@ -8,9 +8,20 @@ from rookfl.core.placement.shares import compute_device_rank
 from rookfl.core.records.health import SLOW
 from rookfl.protocol.device import CHECK_IN_PATH
 from rookfl.protocol.errors import ErrorCode, RetryableError
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
 _POLL_SECONDS = 0.1
+
+
+def choose_aggregator_url(snapshot: Snapshot, job_id: str, device_id: str) -> str | None:
+    """Return the URL of an aggregator that keeps the device. Devices spread by the weights."""
+    rank = compute_device_rank(device_id)
+    instances = [key for key, limit in snapshot.get_device_limits(job_id).items() if rank < limit]
+    if not instances:
+        return None
+    # The limits compare the rank's leading bits, and the trailing ones are independent of those.
+    return snapshot.live_nodes[instances[int(rank * 2**32) % len(instances)]].url
 
 
 class DeviceRedirector:
@@ -31,6 +42,11 @@ class DeviceRedirector:
         limit = 0.0 if is_excluded else snapshot.get_device_limits(job_id).get(node.instance, 1.0)
         if limit < 1.0 and (rank := compute_device_rank(device_id)) >= limit:
             self._redirect_request(job_id, rank, CHECK_IN_PATH.format(job_id=entry_id))
+
+    def check_health(self, entry_id: str, job_id: str, device_id: str) -> None:
+        """A set-aside node may be slow to load what the decision about a check-in needs."""
+        if self._is_set_aside:
+            self.check_placement(entry_id, job_id, device_id)
 
     def check_download(self, job_id: str, device_id: str, path: str) -> None:
         if self._is_set_aside:

@@ -85,7 +85,7 @@ class Aggregator:
         view.events.listeners.append(replicator.start_replications)
         self.counters = RequestCounters(view)
         self._arrivals = ArrivalLog(view)
-        self.check_ins = CheckInService(view, caches, self.models, self._arrivals)
+        self.check_ins = CheckInService(view, caches, self.models, self._arrivals, download_url)
         self.multi_job = MultiJobService(view, caches, self.check_ins)
         self.updates = UpdateService(
             view, caches, self.shards, buffers, self._arrivals, key_holders

@@ -23,13 +23,15 @@ class Secret(StrEnum):
 
 
 # An aggregator faces the devices, so it must not hold the operator's credential.
+_AGGREGATOR_SECRETS = [
+    Secret.DEVICE_KEY,
+    Secret.TICKET_KEY,
+    Secret.PEER_TOKEN,
+    Secret.MONITORING_TOKEN,
+]
 ROLE_SECRETS: Mapping[Role, list[Secret]] = {
-    "aggregator": [
-        Secret.DEVICE_KEY,
-        Secret.TICKET_KEY,
-        Secret.PEER_TOKEN,
-        Secret.MONITORING_TOKEN,
-    ],
+    "aggregator": _AGGREGATOR_SECRETS,
+    "selector": _AGGREGATOR_SECRETS,
     "coordinator": [Secret.OPERATOR_TOKEN, Secret.PEER_TOKEN, Secret.MONITORING_TOKEN],
 }
 

@@ -29,6 +29,9 @@ def create_cluster(
     aggregator_count: Annotated[
         int, typer.Option("--aggregators", min=1, max=256, help="Number of aggregators.")
     ] = 3,
+    selector_count: Annotated[
+        int, typer.Option("--selectors", min=0, max=256, help="They answer first check-ins.")
+    ] = 0,
     domain_count: Annotated[
         int, typer.Option("--domains", min=1, help="Failure domains of the aggregators.")
     ] = 3,
@@ -47,6 +50,7 @@ def create_cluster(
         directory,
         coordinator_count=coordinator_count,
         aggregator_count=aggregator_count,
+        selector_count=selector_count,
         domain_count=domain_count,
         use_tls=use_tls,
         use_key_holders=use_key_holders,

@@ -27,7 +27,7 @@ def generate_deployment(
     typer.echo(
         f"Wrote the directories of {len(cluster.process_names)} nodes in {cluster.directory}"
     )
-    configs = map(cluster.read_node_config, cluster.node_names)
+    configs = map(cluster.read_node_config, cluster.aggregator_names)
     if len({c.failure_domain for c in configs if isinstance(c, AggregatorConfig)}) < 2:
         typer.echo(
             "warning: all aggregators are in one failure domain, so no job can open a round; "

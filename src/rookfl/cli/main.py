@@ -27,7 +27,13 @@ from rookfl.cli.common.output import escape_unprintable
 from rookfl.cli.common.paths import add_path_checks
 from rookfl.cli.job import release
 from rookfl.cli.job.evaluations import evaluation_app
-from rookfl.cli.node import node_app, start_aggregator, start_coordinator, start_key_holder
+from rookfl.cli.node import (
+    node_app,
+    start_aggregator,
+    start_coordinator,
+    start_key_holder,
+    start_selector,
+)
 from rookfl.protocol.errors import ProtocolError
 from rookfl.simulator.text.records import CorpusError
 from rookfl.system.errors import ClusterError
@@ -51,6 +57,7 @@ app.add_typer(access.audit_app, name="audit")
 app.add_typer(backup.app, name="backup")
 app.command("coordinator")(start_coordinator)
 app.command("aggregator")(start_aggregator)
+app.command("selector")(start_selector)
 app.command("key-holder")(start_key_holder)
 app.add_typer(job.app, name="job")
 app.command("apply")(apply.apply_portfolio)
@@ -88,7 +95,7 @@ def declare_global_options(
 
 
 def run_cli() -> None:
-    if sys.argv[1:2] == ["aggregator"]:
+    if sys.argv[1:2] in (["aggregator"], ["selector"]):
         restart_with_block_cache()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")

@@ -1,4 +1,4 @@
-"""`rookfl coordinator`, `aggregator` and `key-holder` run one node; `rookfl node` manages all."""
+"""`rookfl coordinator` and the other roles' commands run one node; `rookfl node` manages all."""
 
 import logging
 import signal
@@ -24,6 +24,7 @@ from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
+    from rookfl.core.records.identifiers import Role
     from rookfl.node.config import NodeConfig
 
 node_app = typer.Typer(
@@ -76,6 +77,15 @@ def start_coordinator(
 
 def start_aggregator(config_file: ConfigArgument, log_file: LogFileOption = None) -> None:
     """Run an aggregator until SIGTERM or SIGINT."""
+    _start_device_node(config_file, log_file, "aggregator")
+
+
+def start_selector(config_file: ConfigArgument, log_file: LogFileOption = None) -> None:
+    """Run a selector, which keeps first check-ins off the aggregators, until SIGTERM or SIGINT."""
+    _start_device_node(config_file, log_file, "selector")
+
+
+def _start_device_node(config_file: Path, log_file: Path | None, role: "Role") -> None:
     with freeze_imports():
         from rookfl.node.config import AggregatorConfig
 
@@ -84,7 +94,7 @@ def start_aggregator(config_file: ConfigArgument, log_file: LogFileOption = None
 
         from rookfl.aggregator.main import run_aggregator
 
-    _run_node(config.name, run_aggregator(config), log_file, (config, config_file))
+    _run_node(config.name, run_aggregator(config, role), log_file, (config, config_file))
 
 
 def start_key_holder(config_file: ConfigArgument, log_file: LogFileOption = None) -> None:

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from rookfl.client.drift import DriftCorrection
     from rookfl.client.results import Outcome, RoundResult
     from rookfl.client.secure.device import SecureDevice, open_secure_device
+    from rookfl.client.slots import SlotState
     from rookfl.client.training import TrainingFunction, TrainingResult, encode_delta
     from rookfl.client.training_profile import TrainingProfile
     from rookfl.protocol.encodings import decode_quantized
@@ -34,6 +35,7 @@ else:
         ".blocking",
         ".drift",
         ".results",
+        ".slots",
         ".training",
         ".training_profile",
         ".secure.device",
@@ -67,6 +69,7 @@ __all__ = [
     "RetryableError",
     "RoundResult",
     "SecureDevice",
+    "SlotState",
     "TrainingFunction",
     "TrainingProfile",
     "TrainingResult",

@@ -14,6 +14,7 @@ from rookfl.client.http.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
 from rookfl.client.http.runner import BlockingClient, CallQueue
 from rookfl.client.results import RoundResult
 from rookfl.client.secure.device import SecureDevice
+from rookfl.client.slots import SlotState
 from rookfl.client.training import TrainingFunction, TrainingResult, resolve_future
 from rookfl.client.training_profile import TrainingProfile
 from rookfl.core.config import TrainingSettings
@@ -46,6 +47,7 @@ class DeviceClient(BlockingClient):
         can_prefetch: bool = True,
         profile: TrainingProfile | None = None,
         secure: SecureDevice | None = None,
+        slot_state: SlotState | None = None,
     ) -> None:
         super().__init__(ca_file)
         self._can_prefetch = can_prefetch
@@ -65,6 +67,7 @@ class DeviceClient(BlockingClient):
             can_prefetch=can_prefetch,
             profile=profile,
             secure=secure,
+            slot_state=slot_state,
         )
 
     @property
@@ -86,6 +89,10 @@ class DeviceClient(BlockingClient):
     @property
     def highest_version(self) -> int:
         return self._client.highest_version
+
+    @property
+    def slot_state(self) -> SlotState | None:
+        return self._client.slot_state
 
     @property
     def highest_release(self) -> int:

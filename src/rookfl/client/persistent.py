@@ -105,6 +105,7 @@ class _Session(AsyncDeviceClient):
                 state.example_count, state.examples_per_second, state.has_read_plan
             ),
             secure=device.secure,
+            slot_state=state.slot_state,
         )
         self.prefetch_state = state.prefetch_state
         self.interruption_rate = state.interruption_rate
@@ -183,6 +184,8 @@ class _Session(AsyncDeviceClient):
             sent_at = state.read_time()
             hold_end_time = end_time if is_selected else sent_at + self._device.max_wait_seconds
             try:
+                if not await self.confirm_slot():
+                    continue
                 reply = await self.check_in(
                     can_evaluate=True,
                     can_prefetch=self._allows_prefetch(),
@@ -200,7 +203,8 @@ class _Session(AsyncDeviceClient):
                     state.round_count += 1
             finally:
                 clock_offset = state.read_time() - time.monotonic()
-                state.check_in_time = self.next_check_in_time + clock_offset
+                state.check_in_time = self.get_wake_time() + clock_offset
+                state.slot_state = self.slot_state
                 state.awaited_end_time = self.check_in_sender.awaited_until + clock_offset
                 state.overload_backoff_seconds = self.check_in_sender.backoff_seconds
                 self._save_state()

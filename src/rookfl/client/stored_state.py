@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from rookfl.client.prefetch import PrefetchState
+from rookfl.client.slots import SlotState
 from rookfl.client.training_profile import TrainingProfile
 from rookfl.core.devices.readiness import MAX_IDLE_PERIOD_COUNT, compute_interruption_rate
 from rookfl.protocol.device import Assignment
@@ -50,6 +51,7 @@ class StoredState(msgspec.Struct):
     save_time: float = 0.0
     clock_offset: float = 0.0
     check_in_time: float = 0.0
+    slot_state: SlotState | None = None
     day_end_time: float = 0.0
     byte_count: int = 0
     # The downloaded files' sizes by name, when `byte_count` was saved.

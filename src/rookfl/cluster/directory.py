@@ -40,6 +40,7 @@ class ClusterFile(Settings, frozen=True):
     coordinators: list[NodeName]
     aggregators: list[NodeName]
     key_holders: list[NodeName] = []  # noqa: RUF012
+    selectors: list[NodeName] = []  # noqa: RUF012
 
 
 class ClusterDirectory:
@@ -52,7 +53,8 @@ class ClusterDirectory:
         cluster_file = read_config(directory / CLUSTER_FILE, ClusterFile)
         self.coordinator_names = cluster_file.coordinators
         self.aggregator_names = cluster_file.aggregators
-        self.node_names = self.coordinator_names + self.aggregator_names
+        self.selector_names = cluster_file.selectors
+        self.node_names = self.coordinator_names + self.aggregator_names + self.selector_names
         # They are not registered in etcd, and hold none of the other nodes' secrets.
         self.key_holder_names = cluster_file.key_holders
         self.process_names = self.key_holder_names + self.node_names
@@ -61,7 +63,8 @@ class ClusterDirectory:
 
     @property
     def device_urls(self) -> list[str]:
-        return self.list_urls(self.aggregator_names) or [*map(self.read_url, self.aggregator_names)]
+        names = self.selector_names or self.aggregator_names
+        return self.list_urls(names) or [*map(self.read_url, names)]
 
     @property
     def operator_urls(self) -> list[str]:
@@ -112,6 +115,8 @@ class ClusterDirectory:
             return "key-holder"
         if name not in self.node_names:
             raise ClusterError(f"{self.directory} has no node named {name!r}")
+        if name in self.selector_names:
+            return "selector"
         return "coordinator" if name in self.coordinator_names else "aggregator"
 
     def read_node_config(self, name: str) -> NodeConfig:
@@ -171,7 +176,7 @@ class ClusterDirectory:
                     )
                 write_private_file(target / secret, self.read_active_key(secret))
                 extend_history(target / secret, read_history(self.secrets_directory / secret))
-            if name in self.aggregator_names:
+            if role == "aggregator":
                 cluster_key = read_secret(self.secrets_directory / CLUSTER_KEY_FILE)
                 write_private_file(target / CLUSTER_KEY_FILE, cluster_key)
             if self.ca_file:

@@ -59,6 +59,10 @@ class AggregatorHost(_Host, frozen=True):
     proxy_url: Annotated[str, Meta(pattern=r"\Ahttps://[^/\s]+\Z")] | None = None
 
 
+class SelectorHost(AggregatorHost, frozen=True):
+    port: Port = 8100
+
+
 class KeyHolderHost(_Host, frozen=True, kw_only=True):
     # Apps pin the keys by index, so it does not depend on the order of the tables.
     holder_index: HolderIndex
@@ -70,6 +74,7 @@ class KeyHolderHost(_Host, frozen=True, kw_only=True):
 class Inventory(Settings, frozen=True):
     coordinators: Annotated[dict[NodeName, CoordinatorHost], Meta(min_length=1, max_length=7)]
     aggregators: Annotated[dict[NodeName, AggregatorHost], Meta(min_length=1)]
+    selectors: dict[NodeName, SelectorHost] = {}  # noqa: RUF012
     # Each node's data is in the subdirectory with its name.
     data_directory: str = "/var/lib/rookfl"
     min_quorum: PositiveInt = DEPLOYMENT_MIN_QUORUM
@@ -144,4 +149,5 @@ def write_deployment(inventory: Inventory, directory: Path) -> None:
         use_tls=True,
         key_holders=[create_holder_address(name, node) for name, node in holders],
         public_keys=PublicKeys(inventory.enrollment_keys, holder_keys),
+        selectors=[create_address(name, node) for name, node in inventory.selectors.items()],
     )

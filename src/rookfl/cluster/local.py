@@ -66,6 +66,7 @@ class LocalCluster(ClusterDirectory):
         *,
         coordinator_count: int = 3,
         aggregator_count: int = 3,
+        selector_count: int = 0,
         domain_count: int = 3,
         use_tls: bool = False,
         # Without it or `use_tls`, every user of the machine can write to etcd.
@@ -84,6 +85,9 @@ class LocalCluster(ClusterDirectory):
             NodeAddress(f"aggregator-{index}", host, next(ports), f"domain-{index % domain_count}")
             for index in range(aggregator_count)
         ]
+        selectors = [
+            NodeAddress(f"selector-{index}", host, next(ports)) for index in range(selector_count)
+        ]
         holder_settings = {"policy": holder_policy or {}}
         key_holders = [
             NodeAddress(f"key-holder-{index}", host, next(ports), settings=holder_settings)
@@ -97,6 +101,7 @@ class LocalCluster(ClusterDirectory):
             use_peer_tls=use_peer_tls,
             node_timeout_seconds=node_timeout_seconds,
             key_holders=key_holders,
+            selectors=selectors,
         )
         return cls(directory)
 

@@ -92,6 +92,7 @@ def write_cluster_files(
     use_peer_tls: bool = False,
     node_timeout_seconds: float = 2.0,
     key_holders: Sequence[NodeAddress] = (),
+    selectors: Sequence[NodeAddress] = (),
 ) -> None:
     """Write the files of a new trial cluster whose coordinators start without `--bootstrap`."""
 
@@ -110,6 +111,7 @@ def write_cluster_files(
             for node in key_holders
         ],
         use_peer_tls=use_peer_tls,
+        selectors=add_timeout(selectors),
     )
     for node in coordinators:
         config = read_config(directory / node.name / NODE_FILE, CoordinatorConfig)
@@ -126,6 +128,7 @@ def update_cluster_files(
     public_keys: PublicKeys | None = None,
     *,
     use_peer_tls: bool = False,
+    selectors: Sequence[NodeAddress] = (),
 ) -> None:
     """Rewrite the node files, and create the secrets and certificates that do not exist yet.
 
@@ -133,7 +136,9 @@ def update_cluster_files(
     `use_peer_tls` is the part of `use_tls` that covers etcd and the peer listeners.
     """
     use_peer_tls |= use_tls
-    nodes = [*coordinators, *aggregators, *key_holders]
+    # A selector has the files of an aggregator.
+    device_nodes = [*aggregators, *selectors]
+    nodes = [*coordinators, *device_nodes, *key_holders]
     holder_names = [node.name for node in key_holders]
     if len({node.name for node in nodes} - _RESERVED_NAMES) != len(nodes):
         raise ClusterError(f"node names must be unique, and none of {sorted(_RESERVED_NAMES)}")
@@ -146,11 +151,11 @@ def update_cluster_files(
     if public_keys is None:
         public_keys = create_private_keys(directory, holder_names) if key_holders else PublicKeys()
     tables = _create_tables(
-        coordinators, aggregators, key_holders, public_keys, use_tls, use_peer_tls
+        coordinators, device_nodes, key_holders, public_keys, use_tls, use_peer_tls
     )
     config_types: dict[str, type[NodeConfig | KeyHolderConfig]] = {
         **{node.name: CoordinatorConfig for node in coordinators},
-        **{node.name: AggregatorConfig for node in aggregators},
+        **{node.name: AggregatorConfig for node in device_nodes},
         **dict.fromkeys(holder_names, KeyHolderConfig),
     }
     configs: dict[str, NodeConfig | KeyHolderConfig] = {
@@ -186,6 +191,7 @@ def update_cluster_files(
         "coordinators": [node.name for node in coordinators],
         "aggregators": [node.name for node in aggregators],
         **({"key_holders": holder_names} if key_holders else {}),
+        **({"selectors": [node.name for node in selectors]} if selectors else {}),
     }
     _write_table(directory / CLUSTER_FILE, cluster_table)
     ClusterDirectory(directory).copy_secrets_to_nodes()

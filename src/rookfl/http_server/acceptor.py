@@ -29,7 +29,7 @@ _EXHAUSTION_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 # A client retries at once after an immediate reset, but backs off after one that comes this late.
 _SHED_DELAY_SECONDS = 2.5
 # Of the descriptor limit, beside the share of the served connections.
-_SHED_DESCRIPTOR_SHARE = 0.05
+_SHED_DESCRIPTOR_SHARE = 0.1
 
 
 class Acceptor:
@@ -42,6 +42,7 @@ class Acceptor:
         scheduler: Scheduler,
         add_stream: Callable[[Stream], None],
         table: ConnectionTable,
+        refuses_excess: bool = False,
     ) -> None:
         listener, policy = open_listener(address, tls)
         self._listener = listener
@@ -52,6 +53,7 @@ class Acceptor:
         self._add_stream = add_stream
         self._handshakes = HandshakeQueue()
         self._table = table
+        self._refuses_excess = refuses_excess
         self._priority_addresses = table.priority_addresses
         # Accepted and never served, each with the time at which it is closed.
         self._shed_connections: deque[tuple[float, socket.socket]] = deque()
@@ -94,7 +96,7 @@ class Acceptor:
     def _accept_connections(self, events: int) -> None:
         is_full = self._handshakes.is_full(has_priority=False)
         if self._handshakes.is_full(has_priority=True) or (
-            is_full and self._priority_addresses.is_empty()
+            is_full and not self._refuses_excess and self._priority_addresses.is_empty()
         ):
             # The kernel ignores the excess at no cost.
             self._pause_accepting()

@@ -42,11 +42,13 @@ async def serve_requests(
     handlers: Mapping[ListenerConfig, Handler],
     tls: TlsConfig | None,
     report_overload: Callable[[], None],
+    refuses_excess: bool = False,
 ) -> AsyncIterator[ConnectionTable]:
     """Listen for the duration of the context. A handler is cancelled if its client disconnects.
 
     Each listener has its own accept queue and handshake threads, and they share all other limits.
     `report_overload` is called every second while handshakes or requests have a lasting backlog.
+    With `refuses_excess`, every connection beyond the capacity is closed, so its client backs off.
     """
     max_count = int(_CONNECTION_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     table = ConnectionTable(max_count)
@@ -67,7 +69,7 @@ async def serve_requests(
         for listener, handler in handlers.items():
             serve = functools.partial(_serve_connection, handler=handler)
             add_stream = functools.partial(table.add_stream, serve=serve)
-            acceptors.append(Acceptor(listener, tls, scheduler, add_stream, table))
+            acceptors.append(Acceptor(listener, tls, scheduler, add_stream, table, refuses_excess))
             stack.callback(acceptors[-1].close)
         stack.callback(asyncio.create_task(check_connections()).cancel)
         yield table

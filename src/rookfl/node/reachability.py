@@ -29,7 +29,7 @@ async def send_probe(transport: PeerTransport, node: Node) -> None:
 
 async def find_unreachable_peers(view: ClusterView, transport: PeerTransport) -> set[str]:
     """Return the instances that send heartbeats, but do not answer this node in time."""
-    nodes = [node for node in view.snapshot.live_nodes.values() if node != view.node]
+    nodes = [n for n in view.snapshot.live_nodes.values() if n != view.node and n.role in _PROBES]
     unreachable = {node.instance for node in nodes}
 
     async def probe_node(node: Node) -> None:
@@ -65,7 +65,7 @@ def is_leader_partitioned(
     coordinators = {key for key, node in live_nodes.items() if node.role == "coordinator"}
     if len(coordinators - unreachable) <= coordinator_count // 2 < len(coordinators):
         return True
-    groups = [live_nodes.keys() - coordinators]
+    groups = [set(snapshot.live_aggregators)]
     for heads in snapshot.shard_heads.values():
         groups += [live_nodes.keys() & head.holders for head in heads]
     return _has_unreachable_group(groups, unreachable)
@@ -75,7 +75,7 @@ def is_aggregator_partitioned(snapshot: Snapshot, unreachable: set[str], domain:
     """Return whether an aggregator in `domain` reaches no coordinator, or no other domain."""
     nodes = snapshot.live_nodes.values()
     coordinators = {node.instance for node in nodes if node.role == "coordinator"}
-    replicas = {node.instance for node in nodes if node.failure_domain != domain} - coordinators
+    replicas = {key for key, n in snapshot.live_aggregators.items() if n.failure_domain != domain}
     return _has_unreachable_group([coordinators, replicas], unreachable)
 
 

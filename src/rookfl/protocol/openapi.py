@@ -40,6 +40,7 @@ _PATH_PARAMETERS: Json = {
     "digest": _DIGEST,
     "name": _TEXT,
     "source": _TEXT,
+    "tag": _TEXT,
 }
 
 
@@ -109,6 +110,7 @@ class _Operation:
 
 _DEVICE_OPERATIONS = [
     _Operation("checkIn", "post", device.CHECK_IN_PATH, device.CheckInReply, device.CheckIn),
+    _Operation("getSlotRate", "get", device.RATE_PATH, device.SlotRate | None),
     _Operation("getLatest", "get", device.LATEST_VERSION_PATH, device.ModelVersion, None, _HIGHEST),
     _Operation("getReleased", "get", device.RELEASED_PATH, device.ServedRelease, None, _RELEASE),
     _Operation("downloadModel", "get", device.MODEL_PATH, bytes, None, _RANGE),

@@ -24,6 +24,7 @@ CHART_ARGUMENTS = [
     "--namespace=training",
     "--set=image=rookfl,minQuorum=1",
     "--set=aggregator.urls={https://fl-aggregator-0.test:8000,https://fl-aggregator-1.test:8000}",
+    "--set=selector.replicas=1,selector.url=https://fl-selector-0.test:8100",
 ]
 # Gives a pod its data volume, which is the first argument.
 MOUNT_SCRIPT = (

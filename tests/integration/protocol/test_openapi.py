@@ -107,6 +107,7 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     await send_request(transport, "GET", url, first.token, {"Range": "bytes=2-"})
     await send_request(transport, "GET", url.replace("/models/", "/models/0.near/"), first.token)
     await send_request(transport, "GET", f"{cluster.device_urls[0]}/v1/cdn/files/unknown", None)
+    await send_request(transport, "GET", f"{cluster.device_urls[0]}/v1/cdn/rates/job/tag", None)
     await send_request(transport, "GET", cluster.device_urls[0] + device.OUTAGES_PATH, first.token)
     url = cluster.device_urls[0] + device.SPEED_TEST_PATH
     await send_request(transport, "POST", url, first.token, body=bytes(1000))

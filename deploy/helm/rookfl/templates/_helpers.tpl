@@ -5,6 +5,9 @@
 {{- end }}
 coordinator: {count: {{ .Values.coordinator.replicas }}, port: 7000}
 aggregator: {count: {{ len .Values.aggregator.urls }}, port: 8000}
+{{- if .Values.selector.replicas }}
+selector: {count: {{ .Values.selector.replicas }}, port: 8100}
+{{- end }}
 {{- end }}
 
 {{/* A container that gives the node only its own files. It has no listener. */}}

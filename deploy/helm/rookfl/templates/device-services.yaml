@@ -16,3 +16,21 @@ spec:
       port: {{ regexFind ":[0-9]+$" $url | trimPrefix ":" | default 443 }}
       targetPort: https
 {{- end }}
+{{- if .Values.selector.replicas }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-devices
+  annotations: {{ toJson .Values.selector.serviceAnnotations }}
+spec:
+  type: {{ .Values.selector.serviceType }}
+  selector:
+    app.kubernetes.io/name: rookfl
+    app.kubernetes.io/instance: {{ .Release.Name }}
+    app.kubernetes.io/component: selector
+  ports:
+    - name: https
+      port: {{ regexFind ":[0-9]+$" .Values.selector.url | trimPrefix ":" | default 443 }}
+      targetPort: https
+{{- end }}

@@ -26,9 +26,11 @@ data:
     bind_address = {{ $.Values.bindAddress | quote }}
     {{- if eq $role "aggregator" }}
     settings.listener.url = {{ index $.Values.aggregator.urls $index | quote }}
-    {{- if $.Values.aggregator.tlsSecretName }}
-    settings.tls = { certificate_file = "../public/tls.crt", key_file = "../public/tls.key" }
+    {{- else if eq $role "selector" }}
+    settings.listener.url = {{ required "selector.url is required" $.Values.selector.url | quote }}
     {{- end }}
+    {{- if and (ne $role "coordinator") (get $.Values $role).tlsSecretName }}
+    settings.tls = { certificate_file = "../public/tls.crt", key_file = "../public/tls.key" }
     {{- end }}
     {{- end }}
     {{- end }}

@@ -1,6 +1,7 @@
 {{- $keyRings := dict
   "coordinator" (list "peer.token" "monitoring.token" "operator.token")
   "aggregator" (list "peer.token" "monitoring.token" "device.key" "ticket.key" "cluster.key") }}
+{{- $_ := set $keyRings "selector" $keyRings.aggregator }}
 {{- range $role, $layout := include "rookfl.roles" . | fromYaml }}
 {{- $name := printf "%s-%s" $.Release.Name $role }}
 {{- $values := get $.Values $role }}

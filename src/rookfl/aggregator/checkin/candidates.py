@@ -134,8 +134,10 @@ class CandidatePool:
         if candidate := self._candidates.pop(pseudonym, None):
             candidate.released.set()
 
-    def release_all(self) -> None:
-        self.used_slots.add_tags(self._offered_tags, self._loop.time())
+    def release_all(self, uses_slots: bool = True) -> None:
+        """Without `uses_slots`, the candidates keep their slots for a selection that restarts."""
+        if uses_slots:
+            self.used_slots.add_tags(self._offered_tags, self._loop.time())
         self._release_except(set())
 
     def _release_displaced(self) -> None:

@@ -17,15 +17,15 @@ from rookfl.aggregator.checkin.deferred_devices import DeferredDeviceTracker
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.earlier_sums import EarlierSums
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
+from rookfl.aggregator.checkin.holds import HoldTimeouts
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
 from rookfl.aggregator.checkin.masking_support import check_masking_support
-from rookfl.aggregator.checkin.pacing import CheckInPacer
+from rookfl.aggregator.checkin.pacing import CheckInPacer, compute_rate_tag
 from rookfl.aggregator.checkin.replies import MemberReplies, has_prefetched
 from rookfl.aggregator.checkin.selection import CandidateService, Route
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.redirects import DeviceRedirector
 from rookfl.aggregator.scoring import ScoringService
-from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.core.devices.readiness import MemberStatus
 from rookfl.core.records.rounds import Phase
@@ -38,12 +38,16 @@ from rookfl.protocol.device import (
     Pending,
     Rejection,
     RetryWindow,
+    SlotRate,
+    SlotSchedule,
 )
 from rookfl.protocol.errors import JobFinishedError
 from rookfl.storage.state.view import ClusterView
 
 _NEW_REQUEST = RequestState()
 _EXCLUDED_DEVICE = DeviceState(is_excluded=True)
+# Only the job's own aggregators perform these. Any node performs the others.
+_PLACED_ACTIONS = (Action.HOLD_CANDIDATE, Action.SCORE, Action.INVITE, Action.ASSIGN)
 
 
 class Target(Struct, frozen=True):
@@ -58,12 +62,17 @@ class Target(Struct, frozen=True):
 
 class CheckInService:
     def __init__(
-        self, view: ClusterView, caches: JobCaches, models: ModelService, arrivals: ArrivalLog
+        self,
+        view: ClusterView,
+        caches: JobCaches,
+        models: ModelService,
+        arrivals: ArrivalLog,
+        cdn_url: str | None = None,
     ) -> None:
         self._router = JobRouter()
         view.events.job_listeners.append(self._router.update_routes)
         self.deferred_devices = DeferredDeviceTracker(view)
-        self.pacer = CheckInPacer(view, self.deferred_devices)
+        self.pacer = CheckInPacer(view, self.deferred_devices, cdn_url)
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
         self.fleet_sampler = FleetSampler(view, caches, self._router)
@@ -74,7 +83,8 @@ class CheckInService:
         self._replies = MemberReplies(view, caches, models, arrivals)
         self.scoring = ScoringService(view, caches, models)
         self.redirector = DeviceRedirector(view)
-        self.hold_limit = create_hold_limit()
+        self._holds = HoldTimeouts(view)
+        self.hold_limit = self._holds.limit
 
     async def check_in(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
         # A disconnected node would miss selections, so its devices must go elsewhere.
@@ -82,7 +92,7 @@ class CheckInService:
         target = await self.find_target(job_id, device_id, request)
         if not target.route and (rejection := self._find_rejection(target)):
             return rejection
-        self.redirector.check_placement(job_id, target.job_id, device_id)
+        self.redirector.check_health(job_id, target.job_id, device_id)
         with self.hold_limit:
             return await self.wait_for_reply(target)
 
@@ -150,6 +160,8 @@ class CheckInService:
                     membership = Membership(round_, pseudonym, stratum)
         paced_job, paced_key = route or (job, job_key)
         slots = self.pacer.get_slots(paced_job, paced_key, device_id, now)
+        if not (route or membership):
+            slots = self.invitees.replace_lost_slot(job, job_key, device_id, slots)
         delay_seconds = self.candidates.get_delay(job, job_key, device_id, slots, route)
         has_usable_slot = is_sampled = False
         if delay_seconds is not None or is_routed:
@@ -171,10 +183,19 @@ class CheckInService:
         return not is_finished(job, request)
 
     def create_rejection(self, job: Job, device_id: str, is_excluded: bool = False) -> Rejection:
-        slots = self.pacer.get_slots(job, self._caches.get_job_key(job), device_id)
+        job_key = self._caches.get_job_key(job)
+        slots = self.pacer.get_slots(job, job_key, device_id)
         if is_excluded:
             return Rejection(self.pacer.reserve_excluded_window(job, slots))
-        return Rejection(self.pacer.get_retry_window(job, slots))
+        self.candidates.discard_slot(job, job_key, device_id, slots)
+        return self.pacer.create_rejection(job, job_key, device_id, slots)
+
+    def read_rate(self, job_id: str, tag: str) -> SlotRate | None:
+        """Return None if the device should keep its period. The snapshot may be stale."""
+        job = self._view.snapshot.jobs.get(job_id)
+        if job is None or tag != compute_rate_tag(self._caches.get_job_key(job)):
+            return None
+        return self.pacer.get_rate(job)
 
     def _find_rejection(self, target: Target) -> Rejection | None:
         """Return the reply if it is a rejection that any aggregator sends at once, as most are."""
@@ -187,10 +208,12 @@ class CheckInService:
             return self.create_rejection(job, target.device_id, is_excluded=True)
         if device.slots is None or device.membership or action is Action.READ_JOB:
             return None
+        if device.delay_seconds is not None:
+            return None
         self._record_slot(target, job, device)
-        if device.delay_seconds is None:
-            return Rejection(self.pacer.get_retry_window(job, device.slots))
-        return None
+        job_key = self._caches.get_job_key(job)
+        self.candidates.discard_slot(job, job_key, target.device_id, device.slots)
+        return self.pacer.create_rejection(job, job_key, target.device_id, device.slots)
 
     async def wait_for_reply(self, target: Target) -> CheckInReply:
         """Call it within `hold_limit`."""
@@ -202,6 +225,8 @@ class CheckInService:
             now = view.clock.get_time()
             device = self.get_device_state(target, job, now, progress.has_waited)
             action = decide_check_in(job, request, device, progress, now)
+            if action in _PLACED_ACTIONS and not progress.has_waited:
+                self.redirector.check_placement(target.entry_id, job_id, target.device_id)
             outcome = await self._perform_action(
                 action, target, job, device, progress, transaction_count
             )
@@ -246,8 +271,14 @@ class CheckInService:
                 self._record_slot(target, job, device)
                 job_key = self._caches.get_job_key(job)
                 is_summed = self._earlier_sums.has_device(job, device_id)
+                # Another job may need the candidate more by the next decision.
+                hold = (
+                    None
+                    if request.other_job_ids
+                    else self._holds.select_long_hold(job.job_id, request)
+                )
                 is_candidate = await self.candidates.hold_candidate(
-                    job, job_key, device_id, request, device, target.route, is_summed
+                    job, job_key, device_id, request, device, target.route, is_summed, hold
                 )
                 return Pending() if is_candidate else structs.replace(progress, has_waited=True)
             case Action.INVITE:
@@ -268,6 +299,11 @@ class CheckInService:
                 reply = await self.scoring.create_assignment(
                     job, device_id, request, retry, transaction_count
                 )
+                if reply:
+                    job_key = self._caches.get_job_key(job)
+                    self.candidates.discard_slot(job, job_key, device_id, device.slots)
+                    slots = self.pacer.describe_slots(job, job_key, device_id, device.slots)
+                    reply = structs.replace(reply, slots=slots)
         return reply or structs.replace(progress, failed_actions=(*progress.failed_actions, action))
 
     def _record_slot(self, target: Target, job: Job, device: DeviceState) -> None:
@@ -286,12 +322,18 @@ class CheckInService:
         retry = self.pacer.get_assigned_retry_window(paced_job, device.slots)
         entry = self._view.snapshot.jobs.get(entry_id, job)
         is_awaited = entry.next_evaluation and self._router.has_routes(entry.job_id, request)
+        job_key = target.route.job_key if target.route else self._caches.get_job_key(job)
         if is_awaited or has_counted_slot(job, device):
-            retry = RetryWindow(0.0, 0.0)
+            retry, slots = RetryWindow(0.0, 0.0), tuple[SlotSchedule, ...]()
+        else:
+            slots = self.pacer.describe_slots(paced_job, job_key, target.device_id, device.slots)
+            self.candidates.discard_slot(paced_job, job_key, target.device_id, device.slots)
         is_summed = self._earlier_sums.has_device(job, target.device_id)
         assignment = await self._replies.create_assignment(
             job, device.membership, request, retry, transaction_count
         )
+        if assignment and slots:
+            assignment = structs.replace(assignment, slots=slots)
         if is_summed and assignment and assignment.secure:
             secure = structs.replace(assignment.secure, is_summed=True)
             assignment = structs.replace(assignment, secure=secure)
@@ -323,7 +365,12 @@ class CheckInService:
             or has_waited
             or await self._replies.downloads.needs_catch_up(job, round_, request)
         ):
-            await invited.wait_for_release(pseudonym, is_catch_up_useful(job, round_, request))
+            # A member whose prefetch has failed needs its file named again.
+            is_idle = status is None or status.has_prefetched
+            hold = self._holds.select_long_hold(job.job_id, request) if is_idle else None
+            await invited.wait_for_release(
+                pseudonym, is_catch_up_useful(job, round_, request), hold
+            )
             return None
         if status is None:
             return Pending()

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec import structs
@@ -82,7 +83,7 @@ class MultiJobService:
                 # The device returns for another job, so it must reserve no time of its own.
                 others = [x for x in others if not (x.is_excluded and x.job.config.is_steered)]
             if chosen is None:
-                return Rejection(min(map(self._get_retry_window, others), key=_get_min_seconds))
+                return _merge_schedules([*map(self._create_rejection, others)])
             self._check_ins.redirector.check_placement(job_id, chosen.job.job_id, device_id)
             try:
                 reply = await self._check_ins.wait_for_reply(chosen.target)
@@ -96,8 +97,8 @@ class MultiJobService:
             # One of two invitations was cancelled during the hold. A rejection would end both.
             return Pending()
         if isinstance(reply, Assignment | Rejection):
-            retry = min([reply.retry, *map(self._get_retry_window, others)], key=_get_min_seconds)
-            reply = structs.replace(reply, retry=retry)
+            merged = _merge_schedules([reply, *map(self._create_rejection, others)])
+            reply = structs.replace(reply, retry=merged.retry, slots=merged.slots)
         if isinstance(reply, Assignment | Invitation):
             reply = structs.replace(reply, entry_job_id=chosen.target.entry_id)
         return reply
@@ -178,11 +179,13 @@ class MultiJobService:
                 slots = pacer.get_slots(job, job_key, device_id)
                 candidates.record_slot(job, job_key, device_id, slots)
 
-    def _get_retry_window(self, state: _JobState) -> RetryWindow:
+    def _create_rejection(self, state: _JobState) -> Rejection:
         if state.round or state.is_candidate:
-            return _BLOCKED_WINDOW if _is_waiting_for_recovery(state) else _UNUSED_SLOT_WINDOW
-        device_id = state.target.device_id
-        return self._check_ins.create_rejection(state.job, device_id, state.is_excluded).retry
+            is_blocked = _is_waiting_for_recovery(state)
+            return Rejection(_BLOCKED_WINDOW if is_blocked else _UNUSED_SLOT_WINDOW)
+        return self._check_ins.create_rejection(
+            state.job, state.target.device_id, state.is_excluded
+        )
 
 
 def _has_rounds(states: list[_JobState]) -> bool:
@@ -197,8 +200,12 @@ def _is_waiting_for_recovery(state: _JobState) -> bool:
     return state.job.state == "blocked" and not has_open_round
 
 
-def _get_min_seconds(window: RetryWindow) -> float:
-    return window.min_seconds
+def _merge_schedules(replies: Sequence[Assignment | Rejection]) -> Rejection:
+    """A device computes its slots only if it can do so for every job."""
+    retry = min((reply.retry for reply in replies), key=lambda window: window.min_seconds)
+    if not all(reply.slots for reply in replies):
+        return Rejection(retry)
+    return Rejection(retry, tuple(item for reply in replies for item in reply.slots))
 
 
 def _get_round_order(round_: Round) -> tuple[bool, float]:
@@ -209,4 +216,4 @@ def _get_round_order(round_: Round) -> tuple[bool, float]:
 def _describe_selection(job: Job) -> Selection:
     started_at = job.selecting_round.phase_started_at if job.selecting_round else math.inf
     seconds = job.config.selection_window_seconds + job.config.selection_timeout_seconds
-    return Selection(started_at, job.job_id, seconds)
+    return Selection(started_at, job.job_id, seconds, job.config.priority)

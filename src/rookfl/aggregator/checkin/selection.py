@@ -1,13 +1,16 @@
 """The candidate pool of each job's next selection, and which devices enter it."""
 
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from rookfl.aggregator.checkin.candidates import CandidatePool
 from rookfl.aggregator.checkin.decision import DeviceState
 from rookfl.aggregator.checkin.pacing import CheckInPacer
+from rookfl.aggregator.checkin.slot_log import SlotLog
 from rookfl.aggregator.timeouts import SharedTimeout
 from rookfl.core.devices.selection import Candidate, format_stratum
-from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Slots
+from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, SlotReport, Slots
 from rookfl.core.records import rounds
 from rookfl.core.rounds import steering
 from rookfl.core.rounds.jobs import Job
@@ -28,8 +31,6 @@ from rookfl.storage.state.view import ClusterView
 # but after a failover thousands need this long to return, and all must be present at one time.
 _RETURN_FACTOR = 10
 _MAX_GATHERED_COHORTS = 2
-# Per job. The limit matters only while no leader asks.
-_MAX_SEEN_SLOT_COUNT = 2**16
 
 
 class Route(NamedTuple):
@@ -45,8 +46,7 @@ class CandidateService:
         self._router = router
         self._pacer = pacer
         self._pools: dict[str, CandidatePool] = {}
-        # By steered job: the tags that the leader's next `TakeSlots` gets.
-        self._seen_slots: dict[str, set[int]] = {}
+        self._slot_logs = defaultdict[str, SlotLog](SlotLog)
         # The jobs whose pools may have candidates. It is a dictionary for its order.
         self._waiting_job_ids: dict[str, None] = {}
         view.events.job_listeners.append(self._update_pool)
@@ -61,20 +61,29 @@ class CandidateService:
             return {}
         return pool.report_candidates(request.is_evaluation, request.active_round_id)
 
-    def take_slots(self, job_ids: list[str] | None) -> dict[str, set[int]]:
-        taken_ids = self._seen_slots.keys() & (self._seen_slots if job_ids is None else job_ids)
-        return {job_id: self._seen_slots.pop(job_id) for job_id in sorted(taken_ids)}
+    def take_slots(self, job_ids: Iterable[str] | None) -> Mapping[str, SlotReport | list[int]]:
+        """Return the reply to `TakeSlots`."""
+        logs = self._slot_logs
+        if job_ids is None:
+            return {job_id: list(log.take_report().seen_slots) for job_id, log in logs.items()}
+        reports = {job_id: logs[job_id].take_report() for job_id in job_ids if job_id in logs}
+        return {key: item for key, item in reports.items() if item.seen_slots or item.used_tags}
 
     def record_slot(self, job: Job, job_key: bytes, device_id: str, slots: Slots) -> None:
         """Add an unused slot to the supply of a steered job, whether or not it is needed now."""
-        tags, now = self._seen_slots.setdefault(job.job_id, set()), self._view.clock.get_time()
-        if now - slots.last_time > steering.get_slot_lifetime(job, now):
+        now = self._view.clock.get_time()
+        is_recent = now - slots.last_time <= steering.get_slot_lifetime(job, now)
+        if is_recent and not self.is_waiting(job, job_key, device_id):
+            self._slot_logs[job.job_id].record_supply(slots, now)
+
+    def discard_slot(self, job: Job, job_key: bytes, device_id: str, slots: Slots) -> None:
+        """For a device that is told its next slot. Only polling could still use the last one."""
+        now = self._view.clock.get_time()
+        if job.first_slot_time is None or not job.config.is_steered:
             return
-        pool = self._pools.get(job.job_id)
-        if pool and (slots.tag in pool.used_slots or self.is_waiting(job, job_key, device_id)):
-            return
-        if len(tags) < _MAX_SEEN_SLOT_COUNT:
-            tags.add(slots.tag)
+        is_valid = slots.last_time >= max(job.first_slot_time, now - SLOT_LIFETIME_SECONDS)
+        if is_valid and not self.is_waiting(job, job_key, device_id):
+            self._slot_logs[job.job_id].add_tags([slots.tag], now)
 
     def get_delay(
         self, job: Job, job_key: bytes, device_id: str, slots: Slots, route: Route | None = None
@@ -166,7 +175,7 @@ class CandidateService:
         pool, now = self._pools.get(job.job_id), self._view.clock.get_time()
         if pool is None or job.first_slot_time is None:
             return False
-        if slots.last_time < max(job.first_slot_time, now - SLOT_LIFETIME_SECONDS):
+        if slots.last_time < max(job.first_slot_time, now - job.pacing.lifetime_seconds):
             return False
         if job.selecting_round is None or now < job.selecting_round.phase_started_at:
             # While a round stalls, the candidates of later ones must not accumulate.
@@ -195,12 +204,14 @@ class CandidateService:
         )
         old_pool = self._pools.get(job_id)
         if old_pool and (old_pool.round_id != round_id or is_retargeted):
-            self._pools.pop(job_id).release_all()
+            self._pools.pop(job_id).release_all(uses_slots=old_pool.round_id != round_id)
+        if job is None:
+            self._slot_logs.pop(job_id, None)
         if job is None or round_id is None:
             return
         if job_id not in self._pools:
             return_seconds = _RETURN_FACTOR * self._view.timeout_seconds
-            used_slots = old_pool.used_slots if old_pool else None
+            used_slots = self._slot_logs[job_id]
             self._pools[job_id] = CandidatePool(
                 round_id, job.candidate_limit, CANDIDATE_HOLD_SECONDS, return_seconds, used_slots
             )

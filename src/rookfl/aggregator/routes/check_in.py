@@ -1,6 +1,7 @@
 """The HTTP form of check-ins."""
 
 import functools
+from http import HTTPStatus
 
 import msgspec
 
@@ -17,6 +18,7 @@ from rookfl.protocol import device
 from rookfl.protocol.messages import decode_message
 
 _MAX_CHECK_IN_SIZE = 4096
+_RATE_HEADERS = {"Content-Type": "application/json", "Cache-Control": "public, max-age=2"}
 _CHECK_IN_DECODER = msgspec.json.Decoder(device.CheckIn)
 
 
@@ -31,6 +33,7 @@ class CheckInRoutes:
         self._authenticate_device = authenticate_device
         self.routes: list[Route] = [
             ("POST", device.CHECK_IN_PATH, self._post_check_in),
+            ("GET", device.RATE_PATH, self._get_rate),
             ("GET", device.OUTAGES_PATH, self._get_outages),
         ]
 
@@ -70,6 +73,12 @@ class CheckInRoutes:
             # The device downloads the model on this connection.
             request.connection.forbid_eviction()
         return create_json_response(reply)
+
+    async def _get_rate(self, _request: Request, job_id: str, tag: str) -> Response:
+        # A CDN must ask another node rather than cache the rate of a disconnected one.
+        self._view.check_connection()
+        content = msgspec.json.encode(self._check_ins.read_rate(job_id, tag))
+        return Response(HTTPStatus.OK, _RATE_HEADERS, content)
 
     async def _get_outages(self, request: Request) -> Response:
         self._authenticate_device(request)

@@ -1,9 +1,11 @@
 """A device's check-in loop."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
+from typing import cast
 
 import msgspec
 
@@ -11,8 +13,10 @@ from rookfl.client.device.downloads import DeviceDownloads
 from rookfl.client.http.failover import (
     format_job_path,
 )
-from rookfl.client.http.responses import get_retry_time
+from rookfl.client.http.responses import get_retry_time, read_message
+from rookfl.client.slots import SlotState, apply_rate, find_slot_time, find_wake_time
 from rookfl.client.training import TrainingFunction
+from rookfl.core.devices.slots import PUNCTUAL_SECONDS, SLOT_LIFETIME_SECONDS
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import (
     Assignment,
@@ -20,11 +24,17 @@ from rookfl.protocol.device import (
     CheckInReply,
     Invitation,
     Pending,
+    Rejection,
+    SlotRate,
 )
 from rookfl.protocol.errors import (
+    ProtocolError,
     RetryableError,
 )
 from rookfl.tensors.quantization import CODE_BITS
+
+# msgspec accepts unions, which `type[T]` cannot express.
+_RATE_TYPE = cast(type[SlotRate | None], SlotRate | None)
 
 _logger = logging.getLogger(__name__)
 
@@ -42,9 +52,11 @@ class DeviceCheckIns(DeviceDownloads):
         With `can_prefetch`, each invitation and `train` are passed to `prepare_round`.
         """
         while True:
-            if delay_seconds := max(0, self.next_check_in_time - time.monotonic()):
+            if delay_seconds := max(0, self.get_wake_time() - time.monotonic()):
                 _logger.info("job %s: the next check-in is in %.1f s", self.job_id, delay_seconds)
             await asyncio.sleep(delay_seconds)
+            if not await self.confirm_slot():
+                continue
             reply = await self.check_in(
                 can_evaluate=can_evaluate,
                 can_prefetch=can_prefetch,
@@ -54,6 +66,47 @@ class DeviceCheckIns(DeviceDownloads):
                 return reply
             if isinstance(reply, Invitation):
                 await self.prepare_round(reply, train)
+
+    def get_wake_time(self) -> float:
+        """Return the monotonic time at which to call `confirm_slot`."""
+        state, now = self._get_slot_state()
+        if state is None:
+            return self.next_check_in_time
+        return time.monotonic() + min(find_wake_time(item, now) for item in state.schedules) - now
+
+    async def confirm_slot(self) -> bool:
+        """Return whether to check in now. It reads the jobs' rates if a CDN has them."""
+        state, now = self._get_slot_state()
+        if state is None:
+            return True
+        schedules = [
+            apply_rate(item, await self._read_rate(item.rate_url), now)
+            if item.rate_url and find_wake_time(item, now) <= now
+            else item
+            for item in state.schedules
+        ]
+        self.slot_state = msgspec.structs.replace(state, schedules=tuple(schedules))
+        due = min(schedules, key=lambda item: find_slot_time(item, now))
+        age_seconds = now - find_slot_time(due, now)
+        # A storm of devices with past slots goes to the entry URLs, which can be selectors.
+        self._slot_origin = (due.url or "") if 0 <= age_seconds <= PUNCTUAL_SECONDS else ""
+        return age_seconds >= 0
+
+    def _get_slot_state(self) -> tuple[SlotState | None, float]:
+        """Return the state if it decides the next check-in, and the cluster's time."""
+        state = self.slot_state
+        if state is None or state.job_ids != (self.job_id, *self.other_jobs.functions):
+            return None, 0.0
+        now = time.time() + state.clock_offset
+        # After a backward step of the device's clock, the next slot could seem years away.
+        is_plausible = now > state.schedules[0].time - PUNCTUAL_SECONDS
+        return (state if is_plausible and now >= state.due_until else None), now
+
+    async def _read_rate(self, url: str) -> SlotRate | None:
+        with contextlib.suppress(ProtocolError):
+            async with self.cdn.open_response(url) as response:
+                return await read_message(url, response, _RATE_TYPE)
+        return None
 
     async def check_in(
         self, *, can_evaluate: bool = False, can_prefetch: bool = False, hold_seconds: float = 0.0
@@ -94,16 +147,28 @@ class DeviceCheckIns(DeviceDownloads):
                 self._assigned_at = time.monotonic()
             return reply
 
-        path = format_job_path(wire.CHECK_IN_PATH, self.job_id)
+        target = self._slot_origin + format_job_path(wire.CHECK_IN_PATH, self.job_id)
+        self._slot_origin = ""
+        if self.slot_state:
+            due_until = time.time() + self.slot_state.clock_offset + SLOT_LIFETIME_SECONDS
+            self.slot_state = msgspec.structs.replace(self.slot_state, due_until=due_until)
         try:
             reply = await self._client.retry_request(
-                path, attempt_check_in, self._retry_timeout_seconds, is_urgent=False
+                target, attempt_check_in, self._retry_timeout_seconds, is_urgent=False
             )
         except RetryableError as error:
             self.next_check_in_time = get_retry_time(error)
             raise
         self.prefetch_state = self._prefetcher.apply_reply(state, reply)
         self.next_check_in_time = time.monotonic()
+        if isinstance(reply, Assignment | Rejection):
+            self.slot_state = None
+            if reply.slots:
+                job_ids, offset = (
+                    (self.job_id, *self.other_jobs.functions),
+                    reply.slots[0].time - time.time(),
+                )
+                self.slot_state = SlotState(job_ids, reply.slots, offset)
         if not isinstance(reply, Pending):
             self.next_check_in_time += random.uniform(
                 reply.retry.min_seconds, reply.retry.max_seconds

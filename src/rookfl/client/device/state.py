@@ -15,6 +15,7 @@ from rookfl.client.http.transport import Transport
 from rookfl.client.other_jobs import OtherJobs
 from rookfl.client.prefetch import Prefetcher, PrefetchState
 from rookfl.client.secure.device import SecureDevice
+from rookfl.client.slots import SlotState
 from rookfl.client.training_profile import TrainingProfile
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import (
@@ -46,6 +47,7 @@ class DeviceState:
         can_prefetch: bool = True,
         profile: TrainingProfile | None = None,
         secure: SecureDevice | None = None,
+        slot_state: SlotState | None = None,
     ) -> None:
         if app_version and not re.fullmatch(wire.APP_VERSION_PATTERN, app_version):
             raise ValueError(
@@ -81,6 +83,9 @@ class DeviceState:
         self._sent_upload: tuple[str, str] | None = None
         # Both are on the monotonic clock.
         self._assigned_at = self.next_check_in_time = time.monotonic()
+        self.slot_state = slot_state
+        # The origin for the next check-in, in place of an entry URL.
+        self._slot_origin = ""
 
     def _get_remaining_seconds(self, assignment: Assignment) -> float:
         return max(0, self._assigned_at + assignment.remaining_seconds - time.monotonic())

@@ -139,7 +139,7 @@ class JobCommands:
                 job, publication
             )
             job_key = records.JOB_PREFIX + job_id
-            instances = tuple(self._view.snapshot.live_aggregators)
+            instances = tuple(self._view.snapshot.live_check_in_nodes)
             fleet = FleetSummary(job.salt_digest, now, instances, is_gapless=True)
             puts = {job_key: job, records.format_version_key(job_id, 0): record, **related.puts}
             snapshot = await self._view.commit(

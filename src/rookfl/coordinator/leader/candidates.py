@@ -25,6 +25,7 @@ from rookfl.node.peers.selection import (
     GetFleetRanks,
     GetFleetSample,
     ListSampledJobs,
+    TakeSlots,
 )
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
@@ -33,6 +34,13 @@ from rookfl.storage.state.view import ClusterView
 
 # In multiples of node_timeout_seconds.
 _CALL_TIMEOUT_FACTOR = 0.5
+_REQUESTS_FOR_ALL = (
+    GetDeferredDevices,
+    GetFleetRanks,
+    GetFleetSample,
+    ListSampledJobs,
+    TakeSlots,
+)
 _CANDIDATE_DECODER = msgspec.msgpack.Decoder(dict[bytes, Candidate])
 
 
@@ -44,7 +52,7 @@ async def call_aggregators(
     """Return the replies of the live aggregators that answer in time, by instance.
 
     A request with a `job_id` goes only to the aggregators of that job, unless it concerns the
-    rejected check-ins, which every aggregator answers.
+    rejected check-ins, which every aggregator and selector answers.
     """
     snapshot, replies = view.snapshot, {}
 
@@ -57,10 +65,10 @@ async def call_aggregators(
         return request(node) if callable(request) else request
 
     def is_addressed(node: Node) -> bool:
-        is_for_all = isinstance(request, GetFleetSample | GetFleetRanks | GetDeferredDevices)
+        is_for_all = isinstance(request, _REQUESTS_FOR_ALL)
         if not is_for_all and (job_id := getattr(create_request(node), "job_id", None)):
             return node.instance in snapshot.get_job_assignment(job_id).aggregators
-        return node.role == "aggregator"
+        return node.role == "aggregator" or (node.role == "selector" and is_for_all)
 
     nodes = list(filter(is_addressed, snapshot.live_nodes.values()))
     if not isinstance(request, ListSampledJobs | GetFleetSample):

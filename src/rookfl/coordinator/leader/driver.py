@@ -34,6 +34,7 @@ from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.rolling_upgrade import find_upgrade_wait
+from rookfl.core.devices.slots import SlotSet
 from rookfl.core.records import rounds
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import transitions
@@ -109,6 +110,10 @@ class JobDriver:
     @property
     def eligible_fraction(self) -> float:
         return self._selector.eligible_fraction
+
+    @property
+    def used_slots(self) -> SlotSet:
+        return self._selector.used_slots
 
     def close(self) -> None:
         """End the plugin's process and the background tasks. A later step starts others."""

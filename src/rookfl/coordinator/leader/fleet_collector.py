@@ -49,7 +49,7 @@ class FleetCollector:
         """Add the check-ins up to the cluster time `now`, and store the result."""
         view = self._view
         stored = await fleet_summaries.read_summary(view.store, job)
-        aggregators = view.snapshot.live_aggregators
+        aggregators = view.snapshot.live_check_in_nodes
         summary = stored or FleetSummary(job.salt_digest, now, tuple(aggregators))
         routed_jobs = list_routed_jobs(view.snapshot.jobs.values(), job.job_id)
         names = _list_attribute_names([job, *routed_jobs])
@@ -57,7 +57,7 @@ class FleetCollector:
         replies: dict[str, bytes] = {}
         for _ in range(_ATTEMPT_COUNT):
             replies |= await call_aggregators(view, self._transport, request)
-            aggregators = view.snapshot.live_aggregators
+            aggregators = view.snapshot.live_check_in_nodes
             if has_all_replies := replies.keys() >= aggregators.keys():
                 break
         seconds = max(fleet_sample.WINDOW_SECONDS, get_return_seconds(job, routed_jobs))
@@ -89,7 +89,7 @@ def _has_all_check_ins(
         for name, heartbeat in snapshot.heartbeats.items()
         if heartbeat.cluster_time > summary.collected_at
         and (node := snapshot.nodes.get(name))
-        and node.role == "aggregator"
+        and node.role != "coordinator"
     )
 
 

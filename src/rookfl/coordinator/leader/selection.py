@@ -59,7 +59,7 @@ class CohortSelector:
         self._cohorts = cohorts
         self._fleet = fleet
         self._loop = asyncio.get_running_loop()
-        self._used_slots = SlotSet()
+        self.used_slots = SlotSet()
         # The round for which candidates were last gathered, and their slots.
         self._offered_slots: tuple[int, list[int]] = 0, []
         self._wait_reported_at = 0.0
@@ -241,10 +241,10 @@ class CohortSelector:
         """An aggregator knows only the slots that were used through it."""
         round_id, tags = self._offered_slots
         if round_id != selecting.round_id:
-            self._used_slots.add_tags(tags, self._view.clock.get_time())
+            self.used_slots.add_tags(tags, self._view.clock.get_time())
         tags = [candidate.slot_tag for candidate in candidates.values()]
         self._offered_slots = selecting.round_id, tags
-        used_tags = self._used_slots.intersect_tags(tags)
+        used_tags = self.used_slots.intersect_tags(tags)
         return {key: item for key, item in candidates.items() if item.slot_tag not in used_tags}
 
 

@@ -13,7 +13,7 @@ from msgspec import structs
 
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.leader.driver import JobDriver
-from rookfl.core.devices.slots import Pacing, SlotSet
+from rookfl.core.devices.slots import Pacing, SlotReport, SlotSet
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_finished_slots, has_shared_evaluation
 from rookfl.core.rounds.steering import PeriodController, estimate_device_count
@@ -26,7 +26,7 @@ from rookfl.storage.state.view import ClusterView
 _POLL_SECONDS = 0.5
 # Above this load, a pending evaluation defers no change of the period.
 _MAX_DEFERRED_SLOTS_PER_SECOND = 1000
-_SLOTS_DECODER = msgspec.msgpack.Decoder(dict[str, list[int]])
+_SLOTS_DECODER = msgspec.msgpack.Decoder(dict[str, SlotReport])
 _RANKS_DECODER = msgspec.msgpack.Decoder(list[float])
 
 
@@ -53,50 +53,57 @@ class PaceSteering:
             await asyncio.sleep(_POLL_SECONDS)
             with isolate_errors("steering check-ins"), contextlib.suppress(UnavailableError):
                 self._view.check_connection()
-                snapshot, instance = self._view.snapshot, self._view.node.instance
-                job_ids = [
-                    job_id
-                    for job_id, job in snapshot.jobs.items()
-                    if job.config.is_steered
-                    and snapshot.get_job_leader(job_id).instance == instance
-                ]
-                if job_ids:
-                    await self._update_jobs(job_ids)
+                await self._update_jobs()
 
-    async def _update_jobs(self, job_ids: list[str]) -> None:
+    async def _update_jobs(self) -> None:
+        job_ids = [job_id for job_id in self._view.snapshot.jobs if self._find_steered_job(job_id)]
+        self._states = {key: self._states[key] for key in job_ids if key in self._states}
+        if not job_ids:
+            return
         replies = await call_aggregators(self._view, self._transport, TakeSlots(job_ids))
-        tags: dict[str, list[int]] = defaultdict(list)
+        reports = defaultdict[str, list[SlotReport]](list)
         for reply in replies.values():
-            for job_id, job_tags in _SLOTS_DECODER.decode(reply).items():
-                tags[job_id] += job_tags
-        for job_id in sorted(tags.keys() | self._states.keys()):
-            snapshot, now = self._view.snapshot, self._view.clock.get_time()
-            job = snapshot.jobs.get(job_id)
-            if not snapshot.get_job_assignment(job_id).is_led_by(self._view.node):
-                continue
-            is_steered = job and job.config.is_steered and job.has_rounds
-            # Sleeping devices would miss the additional slots of a finished job's shorter period.
-            if job is None or not is_steered or has_finished_slots(job):
-                self.discard_job(job_id)
-            elif job_id not in self._states:
-                # It is unknown since when the aggregators have gathered these slots.
-                self._states[job_id] = PeriodController(job, now), SlotSet()
-            else:
-                (controller, slots), driver = self._states[job_id], self._get_driver(job_id)
-                count = slots.add_tags(tags[job_id], now)
-                inputs, max_device_count = (job, count, driver.eligible_fraction, now), math.inf
-                proposed = copy.copy(controller).update_pacing(*inputs)
-                if proposed.period_seconds > job.pacing.period_seconds:
-                    max_device_count = await self._count_devices(job_id)
-                pacing = controller.update_pacing(*inputs, max_device_count)
-                # Such an evaluation distorts the supply, and its selection grows with the period.
-                is_deferred = (
-                    count < _MAX_DEFERRED_SLOTS_PER_SECOND * _POLL_SECONDS
-                    and has_shared_evaluation(snapshot.jobs, job, now)
-                )
-                if pacing != job.pacing and not is_deferred:
-                    change = functools.partial(_replace_pacing, pacing)
-                    await driver.writer.commit_change(snapshot, job_id, change)
+            for job_id, report in _SLOTS_DECODER.decode(reply).items():
+                reports[job_id].append(report)
+        # A commit across regions would delay the jobs after it.
+        job_ids = sorted(reports.keys() | self._states.keys())
+        await asyncio.gather(*(self._update_job(job_id, reports[job_id]) for job_id in job_ids))
+
+    def _find_steered_job(self, job_id: str) -> Job | None:
+        snapshot = self._view.snapshot
+        job = snapshot.jobs.get(job_id)
+        if not (job and job.is_upgraded and job.config.is_steered and job.has_rounds):
+            return None
+        return job if snapshot.get_job_assignment(job_id).is_led_by(self._view.node) else None
+
+    async def _update_job(self, job_id: str, reports: list[SlotReport]) -> None:
+        snapshot, now = self._view.snapshot, self._view.clock.get_time()
+        if (job := self._find_steered_job(job_id)) is None:
+            return
+        driver = self._get_driver(job_id)
+        driver.used_slots.add_tags((tag for item in reports for tag in item.used_tags), now)
+        # Sleeping devices would miss the additional slots of a finished job's shorter period.
+        if has_finished_slots(job):
+            self.discard_job(job_id)
+            return
+        if job_id not in self._states:
+            # It is unknown since when the aggregators have gathered these slots.
+            self._states[job_id] = PeriodController(job, now), SlotSet()
+            return
+        controller, counted_slots = self._states[job_id]
+        seen = {tag: item for report in reports for tag, item in report.seen_slots.items()}
+        slots = [seen[tag] for tag in counted_slots.add_tags(seen, now)]
+        inputs, max_device_count = (job, slots, driver.eligible_fraction, now), math.inf
+        if copy.copy(controller).update_pacing(*inputs).period_seconds > job.pacing.period_seconds:
+            max_device_count = await self._count_devices(job_id)
+        pacing = controller.update_pacing(*inputs, max_device_count)
+        # Such an evaluation distorts the supply, and its selection grows with the period.
+        is_small = len(slots) < _MAX_DEFERRED_SLOTS_PER_SECOND * _POLL_SECONDS
+        is_deferred = is_small and has_shared_evaluation(snapshot.jobs, job, now)
+        if pacing != job.pacing and not is_deferred:
+            with contextlib.suppress(UnavailableError):
+                change = functools.partial(_replace_pacing, pacing)
+                await driver.writer.commit_change(snapshot, job_id, change)
 
     async def _count_devices(self, job_id: str) -> float:
         """Return the number of the job's distinct devices, or infinity if it is unknown."""

@@ -1,14 +1,16 @@
-"""The check-in slots of a job whose period is steered (journal/pace-steering.md).
+"""The check-in slots of a job whose period is steered (journal/own-slots.md).
 
-A slot entitles a device to one selection. Slots derive from the job's key, so a device gains none
-by checking in more often. Those of a period include all those of every longer period.
+A slot entitles a device to one selection. Slots derive from the device's key, so it can compute
+them, and gains none by checking in more often. Those of a period include all those of every longer
+period.
 """
 
+import hashlib
 import math
 from collections import deque
 from collections.abc import Iterable
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from rookfl.core.devices.selection import hash_device
 
@@ -17,37 +19,35 @@ MIN_PERIOD_SECONDS = 0.2718
 MAX_PERIOD_SECONDS = MIN_PERIOD_SECONDS * 2**22
 # An unused slot is valid for this long, so a late or unsolicited check-in may have one.
 SLOT_LIFETIME_SECONDS = 300.0
+# A device that checks in this soon after its slot has waited for it. No lifetime is shorter.
+PUNCTUAL_SECONDS = SLOT_LIFETIME_SECONDS / 32
 
-# A device that has not learned of a shorter period gets at most this many times its earlier slots.
-# It may sleep through the additional ones, so this bounds the advantage of one that polls.
-_MAX_UNANNOUNCED_FACTOR = 1.3
+# With a CDN, a device reads the rate this many times per period, but not more often than this.
+_WAKE_FACTOR = 4
+_MIN_WAKE_PERIOD_SECONDS = 15.0
 _GENERATION_COUNT = 4
 
 
-class PeriodDecrease(Struct, frozen=True, array_like=True):
-    """Retry windows from before `cluster_time` name the slots of `earlier_period_seconds`."""
+class PeriodChange(Struct, frozen=True, array_like=True):
+    """Devices that have not woken since `cluster_time` do not know of this change."""
 
     cluster_time: float
     earlier_period_seconds: float
-
-    @property
-    def end_time(self) -> float:
-        """By this time, every device has had a slot of the earlier period."""
-        return self.cluster_time + 2 * self.earlier_period_seconds
 
 
 class Pacing(Struct, frozen=True):
     """The mean time between a device's slots."""
 
     period_seconds: float = MIN_PERIOD_SECONDS
-    # Oldest first, which is also by decreasing `earlier_period_seconds`.
-    decreases: tuple[PeriodDecrease, ...] = ()
+    # Oldest first. Format 5 stored only the decreases.
+    changes: tuple[PeriodChange, ...] = field(default=(), name="decreases")
+    # It is shorter while many devices arrive at once, each of which may have a recent slot.
+    lifetime_seconds: float = SLOT_LIFETIME_SECONDS
 
     @property
     def max_period_seconds(self) -> float:
         """The longest period that any device follows."""
-        periods = (item.earlier_period_seconds / _MAX_UNANNOUNCED_FACTOR for item in self.decreases)
-        return max([self.period_seconds, *periods])
+        return max([self.period_seconds, *(item.earlier_period_seconds for item in self.changes)])
 
 
 class Slots(Struct, frozen=True):
@@ -60,38 +60,78 @@ class Slots(Struct, frozen=True):
     tag: int = 0
 
 
-def find_steered_slots(job_key: bytes, device_id: str, pacing: Pacing, now: float) -> Slots:
-    """A device follows a decrease fully from its next slot of the earlier period on."""
-    fraction = int.from_bytes(hash_device(job_key, b"phase", 0, device_id)[:6]) / 2**48
-    phase_seconds = fraction * 2 * MAX_PERIOD_SECONDS
+def derive_slot_key(job_key: bytes, device_id: str) -> bytes:
+    """The device may know this key. It reveals neither pseudonyms nor other devices' slots."""
+    return hash_device(job_key, b"phase", 0, device_id)
 
-    def find_slots(period_seconds: float, time: float) -> Slots:
-        # Every even index is a slot, and an odd one is with the probability that gives the period.
-        level = math.floor(math.log2(period_seconds / MIN_PERIOD_SECONDS))
-        step_seconds = MIN_PERIOD_SECONDS * 2**level
-        index = math.floor((time - phase_seconds) / step_seconds)
-        digest = hash_device(job_key, b"steered slot", (index | 1) << level, device_id)
-        last_index, next_index = index, index + 1
-        if int.from_bytes(digest[8:12]) / 2**32 >= 2 * step_seconds / period_seconds - 1:
-            last_index, next_index = index & ~1, (index | 1) + 1
-        if last_index != index | 1:
-            digest = hash_device(job_key, b"steered slot", last_index << level, device_id)
-        return Slots(
-            phase_seconds + last_index * step_seconds,
-            phase_seconds + next_index * step_seconds,
-            period_seconds,
-            int.from_bytes(digest[:7]) + 1,
-        )
 
-    for decrease in pacing.decreases:
-        earlier_seconds = decrease.earlier_period_seconds
-        if earlier_seconds <= _MAX_UNANNOUNCED_FACTOR * pacing.period_seconds:
+def get_wake_period(period_seconds: float, has_cdn: bool) -> float:
+    """Return the period of the slots at which a device learns the job's present period."""
+    if not has_cdn:
+        return period_seconds
+    return min(period_seconds, max(period_seconds / _WAKE_FACTOR, _MIN_WAKE_PERIOD_SECONDS))
+
+
+def find_slots(slot_key: bytes, period_seconds: float, time: float) -> Slots:
+    """Every even index is a slot, and an odd one is with the probability that gives the period.
+
+    Clients implement this function (docs/check-in.md).
+    """
+    phase_seconds = int.from_bytes(slot_key[:6]) / 2**47 * MAX_PERIOD_SECONDS
+    level = max(0, math.frexp(period_seconds / MIN_PERIOD_SECONDS)[1] - 1)
+    step_seconds = MIN_PERIOD_SECONDS * 2**level
+    index = math.floor((time - phase_seconds) / step_seconds)
+    digest = _hash_slot(slot_key, (index | 1) << level)
+    last_index, next_index = index, index + 1
+    if int.from_bytes(digest[:4]) / 2**32 >= 2 * step_seconds / period_seconds - 1:
+        last_index, next_index = index & ~1, (index | 1) + 1
+    if last_index != index | 1:
+        digest = _hash_slot(slot_key, last_index << level)
+    return Slots(
+        phase_seconds + last_index * step_seconds,
+        phase_seconds + next_index * step_seconds,
+        period_seconds,
+        int.from_bytes(digest[4:11]) + 1,
+    )
+
+
+def _hash_slot(slot_key: bytes, number: int) -> bytes:
+    return hashlib.sha256(b"%b%d" % (slot_key, number)).digest()
+
+
+def find_steered_slots(slot_key: bytes, pacing: Pacing, now: float, has_cdn: bool = False) -> Slots:
+    """Return the slots that the device would know of if it had always slept as it was told.
+
+    So polling gains nothing. An increase of the period cancels slots at once, but a device that
+    arrives meanwhile is still told to wake with the others, in case the increase is taken back.
+    """
+    period_seconds, changes = pacing.period_seconds, pacing.changes
+    if not changes:
+        return find_slots(slot_key, period_seconds, now)
+    known_seconds, wake_time = changes[0].earlier_period_seconds, -math.inf
+    # Each is the change as the device has seen it.
+    learned: list[PeriodChange] = []
+    successors = (*changes[1:], PeriodChange(math.inf, period_seconds))
+    for change, successor in zip(changes, successors, strict=True):
+        if wake_time <= change.cluster_time:
+            wake_seconds = get_wake_period(known_seconds, has_cdn)
+            wake_time = find_slots(slot_key, wake_seconds, change.cluster_time).next_time
+        if wake_time > now:
             break
-        if now < decrease.end_time and (
-            find_slots(earlier_seconds, decrease.cluster_time).next_time > now
-        ):
-            return find_slots(earlier_seconds / _MAX_UNANNOUNCED_FACTOR, now)
-    return find_slots(pacing.period_seconds, now)
+        if wake_time < successor.cluster_time:
+            learned.append(PeriodChange(wake_time, known_seconds))
+            known_seconds = successor.earlier_period_seconds
+    slots = find_slots(slot_key, max(known_seconds, period_seconds), now)
+    next_time = slots.next_time
+    if now < wake_time < next_time and not has_cdn:
+        next_time = wake_time
+    elif now < wake_time < next_time:
+        first = find_slots(slot_key, period_seconds, wake_time + MIN_PERIOD_SECONDS / 2)
+        next_time = wake_time if first.last_time == wake_time else first.next_time
+    while learned and slots.last_time < (change := learned.pop()).cluster_time:
+        if change.earlier_period_seconds > slots.period_seconds:
+            slots = find_slots(slot_key, change.earlier_period_seconds, change.cluster_time)
+    return Slots(slots.last_time, next_time, slots.period_seconds, slots.tag)
 
 
 class SlotSet:
@@ -108,8 +148,8 @@ class SlotSet:
         tags = set(tags)
         return {tag for _, known_tags in self._generations for tag in tags & known_tags}
 
-    def add_tags(self, tags: Iterable[int], now: float) -> int:
-        """Return how many of `tags` are new."""
+    def add_tags(self, tags: Iterable[int], now: float) -> set[int]:
+        """Return those of `tags` that are new."""
         generations, span_seconds = self._generations, SLOT_LIFETIME_SECONDS / _GENERATION_COUNT
         while generations and generations[0][0] + span_seconds + SLOT_LIFETIME_SECONDS < now:
             generations.popleft()
@@ -118,5 +158,14 @@ class SlotSet:
         if generations and now < generations[-1][0] + span_seconds:
             generations[-1][1].update(new_tags)
         elif new_tags:
-            generations.append((now, new_tags))
-        return len(new_tags)
+            generations.append((now, set(new_tags)))
+        return new_tags
+
+
+class SlotReport(Struct, frozen=True, array_like=True):
+    """What a node tells a job's leader about the check-ins since its last report."""
+
+    # By the tag of each unused slot: its age at the check-in, and its `Slots.period_seconds`.
+    seen_slots: dict[int, tuple[float, float]] = {}
+    # The slots that no later selection may take.
+    used_tags: list[int] = []

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-Role = Literal["coordinator", "aggregator"]
+Role = Literal["coordinator", "aggregator", "selector"]
 
 
 JobState = Literal["running", "blocked", "paused", "stopped", "finished"]

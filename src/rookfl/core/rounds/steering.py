@@ -1,16 +1,18 @@
-"""Steers a job's check-in period from its demand and its supply (journal/pace-steering.md)."""
+"""Steers a job's check-in period from its demand and its supply (journal/own-slots.md)."""
 
 import math
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import structs
 
 from rookfl.core.devices.slots import (
     MAX_PERIOD_SECONDS,
     MIN_PERIOD_SECONDS,
+    PUNCTUAL_SECONDS,
     SLOT_LIFETIME_SECONDS,
     Pacing,
-    PeriodDecrease,
+    PeriodChange,
 )
 from rookfl.core.quality.fleet_sample import SAMPLE_SIZE
 from rookfl.core.rounds import pipeline
@@ -33,8 +35,9 @@ _EXTRAPOLATION_SECONDS = 10.0
 _MAX_EXTRAPOLATION = 4.0
 # The excess check-ins of a smaller fleet cost less than a period that is too long.
 _MIN_EXTRAPOLATED_DEVICE_COUNT = 1000
-# Devices that reconnect look like additional ones, and a long period cannot be taken back. So the
-# period grows by at most this many seconds per second, of which it can save up a limited amount.
+# Devices that reconnect look like additional ones, and a long period cannot be taken back. So
+# beyond what the punctual slots justify, the period grows by at most this many seconds per second,
+# of which it can save up a limited amount.
 _MAX_GROWTH_RATE = 8.0
 _MIN_SAVED_GROWTH_SECONDS = 100.0
 _SAVED_GROWTH_FRACTION = 0.15
@@ -47,7 +50,14 @@ _MAX_RECOVERY_RATIO = 2.4
 _DEMAND_DECAY_FRACTION = 0.25
 # A small fleet's period is shorter than any pause (journal/overlap-check.md).
 _MIN_PAUSED_DECAY_SECONDS = 30.0
-_MAX_DECREASE_COUNT = 6
+# The few devices that know of a far shorter period would be invited in every round.
+_MAX_DECREASE_FACTOR = 64
+_MAX_CHANGE_COUNT = 16
+# With a period of this many cohorts' time, few devices are in a round, and slots come evenly.
+_EVEN_SUPPLY_COHORT_COUNT = 4
+# The lifetime of slots falls once they exceed the demand by both this factor and this rate.
+_STORM_RATIO, _STORM_SLOTS_PER_SECOND = 1.5, 100.0
+_LIFETIME_RECOVERY_SECONDS = 5.0
 
 
 def get_slot_lifetime(job: Job, now: float) -> float:
@@ -87,19 +97,20 @@ class PeriodController:
         self._growth_seconds = _MIN_SAVED_GROWTH_SECONDS
         self._excess_since = math.inf
         self._decreased_at = self._changed_at = -math.inf
-        # Both are since the last decision.
-        self._slot_count = 0
+        self._lifetime_changed_at = now
+        # These are since the last decision. The slots are counted by their period.
+        self._slot_counts, self._punctual_counts = Counter[float](), Counter[float]()
         self._expected_count = 0.0
 
     def update_pacing(
         self,
         job: Job,
-        slot_count: int,
+        slots: Collection[tuple[float, float]],
         eligible_fraction: float,
         now: float,
         max_device_count: float = math.inf,
     ) -> Pacing:
-        """Return the job's next pacing. `slot_count` is since the last call.
+        """Return the job's next pacing. `slots` has the age and period of each since the last call.
 
         `eligible_fraction` is the share of the candidates that the leader may invite.
         `max_device_count` is the number of distinct devices that have recently checked in.
@@ -117,7 +128,7 @@ class PeriodController:
         # `memory_seconds` over the period.
         memory_seconds = min(period_seconds, get_slot_lifetime(job, now))
         if elapsed_seconds > 0:
-            device_count = period_seconds * slot_count / elapsed_seconds
+            device_count = sum(seconds for _, seconds in slots) / elapsed_seconds
             weight = -math.expm1(-elapsed_seconds / memory_seconds)
             self._device_count += weight * (device_count - self._device_count)
         # Until its aggregator reads an increase, a device shows many slots of the earlier period.
@@ -126,56 +137,101 @@ class PeriodController:
             self._growth_seconds + _MAX_GROWTH_RATE * elapsed_seconds,
             max(_MIN_SAVED_GROWTH_SECONDS, _SAVED_GROWTH_FRACTION * period_seconds),
         )
-        self._slot_count += slot_count
+        # A copy of this object must not share the counters.
+        self._slot_counts = self._slot_counts + Counter(seconds for _, seconds in slots)
+        punctual_counts = Counter(seconds for age, seconds in slots if age <= PUNCTUAL_SECONDS)
+        self._punctual_counts = self._punctual_counts + punctual_counts
         self._expected_count += self._demand_per_second * elapsed_seconds
 
-        decreases = tuple(item for item in job.pacing.decreases if now < item.end_time)
-        pacing = Pacing(period_seconds, decreases)
-        if not self._is_sample_complete(job.cohort_size):
-            return pacing
-        ratio = self._slot_count / self._expected_count
+        lifetime_seconds = self._choose_lifetime(job.pacing, slots, elapsed_seconds, now)
+        if self._is_sample_complete(job):
+            period_seconds = self._choose_period(job.pacing, now, max_device_count)
+            self._slot_counts, self._punctual_counts = Counter(), Counter()
+            self._expected_count = 0.0
+        return _change_pacing(job.pacing, period_seconds, lifetime_seconds, now)
+
+    def _choose_lifetime(
+        self,
+        pacing: Pacing,
+        slots: Collection[tuple[float, float]],
+        elapsed_seconds: float,
+        now: float,
+    ) -> float:
+        """Unlike a longer period, a shorter lifetime costs no sleeping device a slot."""
+        demand, seconds = self._demand_per_second, pacing.lifetime_seconds
+        max_count = elapsed_seconds * max(_STORM_RATIO * demand, demand + _STORM_SLOTS_PER_SECOND)
+
+        def count_slots(lifetime_seconds: float) -> int:
+            return sum(age <= lifetime_seconds for age, _ in slots)
+
+        if len(slots) > (storm_count := max_count + _ERROR_COUNT * math.sqrt(max_count)):
+            while seconds > PUNCTUAL_SECONDS and count_slots(seconds) > storm_count:
+                seconds, self._lifetime_changed_at = seconds / 2, now
+        may_grow = now > self._lifetime_changed_at + _LIFETIME_RECOVERY_SECONDS
+        if seconds < SLOT_LIFETIME_SECONDS and may_grow and count_slots(2 * seconds) <= max_count:
+            seconds, self._lifetime_changed_at = 2 * seconds, now
+        return seconds
+
+    def _choose_period(self, pacing: Pacing, now: float, max_device_count: float) -> float:
+        period_seconds = pacing.period_seconds
+        ratio = self._slot_counts.total() / self._expected_count
         if now < self._decreased_at + _RECOVERY_SECONDS and ratio < _MAX_RECOVERY_RATIO:
             max_seconds = _RECOVERY_GROWTH_RATE * (now - self._changed_at)
             self._growth_seconds = min(self._growth_seconds, max_seconds)
-        self._slot_count, self._expected_count = 0, 0.0
         self._excess_since = min(self._excess_since, now) if ratio > _MAX_RATIO else math.inf
         if ratio > _MAX_RATIO:
-            return self._increase_period(pacing, ratio, now, max_device_count)
+            return self._increase_period(period_seconds, now, max_device_count)
         # A decrease takes a period to reach all devices. Only a shortage justifies another before.
-        if ratio < (1 / _SUPPLY_MARGIN if decreases else _MIN_RATIO):
-            if period_seconds > MIN_PERIOD_SECONDS:
-                self._decreased_at = self._changed_at = now
-            return _decrease_period(pacing, max(ratio, _MIN_STEP_RATIO), now)
-        return pacing
+        max_seconds = pacing.max_period_seconds
+        if ratio >= (1 / _SUPPLY_MARGIN if max_seconds > period_seconds else _MIN_RATIO):
+            return period_seconds
+        if period_seconds > MIN_PERIOD_SECONDS:
+            self._decreased_at = self._changed_at = now
+        min_seconds = min(period_seconds, max_seconds / _MAX_DECREASE_FACTOR)
+        return max(max(ratio, _MIN_STEP_RATIO) * period_seconds, min_seconds, MIN_PERIOD_SECONDS)
 
-    def _increase_period(
-        self, pacing: Pacing, ratio: float, now: float, max_device_count: float
-    ) -> Pacing:
+    def _increase_period(self, period_seconds: float, now: float, max_device_count: float) -> float:
         factor = min(1 + (now - self._excess_since) / _EXTRAPOLATION_SECONDS, _MAX_EXTRAPOLATION)
         if max_device_count < _MIN_EXTRAPOLATED_DEVICE_COUNT:
             factor = 1.0
+        punctual_seconds = _solve_period(self._punctual_counts, self._expected_count)
         seconds = min(
-            ratio * pacing.period_seconds,
+            _solve_period(self._slot_counts, self._expected_count),
             factor * self._device_count / self._demand_per_second,
-            pacing.period_seconds + self._growth_seconds,
+            max(punctual_seconds, period_seconds + self._growth_seconds),
             MAX_PERIOD_SECONDS,
         )
-        if seconds <= _MAX_RATIO * pacing.period_seconds:
-            return pacing
-        self._growth_seconds -= seconds - pacing.period_seconds
+        if seconds <= _MAX_RATIO * period_seconds:
+            return period_seconds
+        self._growth_seconds -= max(0.0, seconds - max(period_seconds, punctual_seconds))
         self._changed_at = now
-        decreases = (item for item in pacing.decreases if item.earlier_period_seconds > seconds)
-        return Pacing(seconds, tuple(decreases))
+        return seconds
 
-    def _is_sample_complete(self, cohort_size: int) -> bool:
+    def _is_sample_complete(self, job: Job) -> bool:
         """A small fleet returns in a burst after each round, so a sample spans cohorts."""
-        count, expected_count = self._slot_count, self._expected_count
-        error = _ERROR_COUNT * math.sqrt(expected_count)
-        if expected_count and count > _MAX_RATIO * expected_count + error + cohort_size / 2:
+        count, expected_count = self._slot_counts.total(), self._expected_count
+        error, size = _ERROR_COUNT * math.sqrt(expected_count), job.cohort_size
+        if expected_count and count > _MAX_RATIO * expected_count + error + size / 2:
             return True
-        return expected_count >= 2 * cohort_size and (
-            expected_count >= _SAMPLE_SIZE or count < expected_count / _SUPPLY_MARGIN - error
-        )
+        if count < expected_count / _SUPPLY_MARGIN - error:
+            even_seconds = _EVEN_SUPPLY_COHORT_COUNT * estimate_cohort_seconds(job)
+            return expected_count >= size * (0.5 if job.pacing.period_seconds > even_seconds else 2)
+        return expected_count >= max(2 * size, _SAMPLE_SIZE)
+
+
+def _solve_period(counts: Mapping[float, int], expected_count: float) -> float:
+    """Return the longest period that would have left `expected_count` of the slots, or 0.
+
+    `counts` is by the period that their devices follow. A longer one cancels a part of them.
+    """
+    kept_count, device_seconds, result = sum(counts.values()), 0.0, 0.0
+    for seconds, count in sorted(counts.items()):
+        if kept_count + device_seconds / seconds < expected_count:
+            break
+        kept_count, device_seconds = kept_count - count, device_seconds + count * seconds
+        if kept_count < expected_count:
+            result = device_seconds / (expected_count - kept_count)
+    return result
 
 
 def _compute_demand(job: Job) -> float:
@@ -183,8 +239,32 @@ def _compute_demand(job: Job) -> float:
     return margin * job.cohort_size / estimate_cohort_seconds(job)
 
 
-def _decrease_period(pacing: Pacing, ratio: float, now: float) -> Pacing:
-    seconds, decreases = max(ratio * pacing.period_seconds, MIN_PERIOD_SECONDS), pacing.decreases
-    if seconds < pacing.period_seconds and len(decreases) < _MAX_DECREASE_COUNT:
-        decreases += (PeriodDecrease(now, pacing.period_seconds),)
-    return Pacing(seconds, decreases)
+def _change_pacing(
+    pacing: Pacing, period_seconds: float, lifetime_seconds: float, now: float
+) -> Pacing:
+    """Keep each change until all devices have woken since, within two of the longest periods."""
+    changes, max_seconds = list[PeriodChange](), max(period_seconds, pacing.period_seconds)
+    if period_seconds != pacing.period_seconds:
+        changes.append(PeriodChange(now, pacing.period_seconds))
+    for change in reversed(pacing.changes):
+        max_seconds = max(max_seconds, change.earlier_period_seconds)
+        if now >= change.cluster_time + 2 * max_seconds:
+            break
+        changes.insert(0, change)
+    if len(changes) > _MAX_CHANGE_COUNT:
+        del changes[min(range(1, len(changes) - 1), key=lambda i: _weigh_period(changes, i))]
+    result = Pacing(period_seconds, tuple(changes), lifetime_seconds)
+    # The expiry of a shorter period is not worth a commit.
+    is_equivalent = structs.replace(result, changes=pacing.changes) == pacing
+    return (
+        pacing
+        if is_equivalent and result.max_period_seconds == pacing.max_period_seconds
+        else result
+    )
+
+
+def _weigh_period(changes: list[PeriodChange], index: int) -> float:
+    """Return the distortion of the slots if `changes[index]` happened with its predecessor."""
+    previous, change, successor = changes[index - 1 : index + 2]
+    ratio = change.earlier_period_seconds / successor.earlier_period_seconds
+    return (change.cluster_time - previous.cluster_time) * abs(math.log(ratio))

@@ -47,7 +47,9 @@ class PeerPinger:
         nodes = [
             node
             for node in snapshot.get_ready_nodes().values()
-            if snapshot.compares_hosts and not snapshot.get_impairment(node)
+            if snapshot.compares_hosts
+            and node.role != "selector"
+            and not snapshot.get_impairment(node)
         ]
         # The hash keeps each node's choice stable, and spreads the choices of all nodes.
         nodes.sort(key=lambda node: hash((own.instance, node.instance)))

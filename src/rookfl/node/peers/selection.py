@@ -18,7 +18,7 @@ class GetCandidates(PeerRequest, frozen=True):
 
 
 class GetDeferredDevices(PeerRequest, frozen=True, tag="GetAbsences"):
-    """To an aggregator. The reply is the job's `Absences`."""
+    """To an aggregator. The reply is the job's `DeferredDevices`."""
 
     job_id: str
 
@@ -42,9 +42,9 @@ class GetFleetRanks(PeerRequest, frozen=True):
 
 
 class TakeSlots(PeerRequest, frozen=True):
-    """To an aggregator. The reply has, by job, the unused slots seen since the last request."""
+    """To an aggregator. The reply has the `SlotReport` of each of these jobs that has one."""
 
-    # Those that the caller leads. A leader of format 5 leads all, and sends none.
+    # A leader of format 5 sends none, and gets the tags of every job's `seen_slots`.
     job_ids: list[str] | None = None
 
 

@@ -6,4 +6,5 @@ from rookfl.protocol.device.check_in import *
 from rookfl.protocol.device.downloads import *
 from rookfl.protocol.device.fields import *
 from rookfl.protocol.device.releases import *
+from rookfl.protocol.device.slots import *
 from rookfl.protocol.device.uploads import *

@@ -9,6 +9,7 @@ from rookfl.core.devices.work_plan import ALL_ROWS, RowFractions
 from rookfl.core.masking.descriptor import Descriptor
 from rookfl.protocol.device.downloads import ModelVersion
 from rookfl.protocol.device.fields import NonNegativeInt, RetryWindow
+from rookfl.protocol.device.slots import SlotSchedule
 
 # In `CheckIn.encodings`: the device accepts an assignment with `secure`.
 MASKED_ENCODING = "masked"
@@ -79,6 +80,8 @@ class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):
     entry_job_id: str | None = None
     # Set in a job with secure aggregation.
     secure: SecureAssignment | None = None
+    # As in `Rejection`.
+    slots: tuple[SlotSchedule, ...] = ()
 
     @property
     def download(self) -> ModelVersion:

@@ -9,6 +9,7 @@ from rookfl.core.devices.readiness import ReadyReport
 from rookfl.core.devices.selection import LINK_CLASS_COUNT, AttributeName
 from rookfl.protocol.device.assignments import Assignment, Invitation
 from rookfl.protocol.device.fields import NonNegativeInt, RetryWindow
+from rookfl.protocol.device.slots import SlotSchedule
 
 CHECK_IN_PATH = "/v1/jobs/{job_id}/check-in"
 OUTAGES_PATH = "/v1/outages"
@@ -54,6 +55,8 @@ class Pending(Struct, frozen=True, tag_field="status", tag="pending"):
 
 class Rejection(Struct, frozen=True, tag_field="status", tag="rejected"):
     retry: RetryWindow
+    # One for each named job that can use the device. If there are any, they replace `retry`.
+    slots: tuple[SlotSchedule, ...] = ()
 
 
 CheckInReply = Assignment | Invitation | Pending | Rejection

@@ -28,6 +28,7 @@ from rookfl.simulator.devices.delta_sources import TrainedDeltaSource, create_de
 from rookfl.simulator.devices.link import Link
 from rookfl.simulator.devices.shared_files import SharedFiles
 from rookfl.simulator.devices.shared_model import SharedModel
+from rookfl.simulator.devices.stored_slots import StoredSlots
 from rookfl.simulator.population import DropoutPhase, EarlyPhase, Phone, Population
 from rookfl.system.serialization.hashing import hash_parts
 from rookfl.tensors import Tensors
@@ -52,6 +53,8 @@ class Target:
     device_key: str = field(repr=False)
     ca_file: Path | None = None
     other_job_ids: tuple[str, ...] = ()
+    # Only without `other_job_ids`.
+    stored_slots: StoredSlots | None = None
 
     def create_client(
         self, phone: Phone, transport: Transport, history: ReportHistory | None = None

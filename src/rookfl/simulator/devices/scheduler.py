@@ -17,6 +17,7 @@ from msgspec import Struct
 
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.secure.history import ReportHistory
+from rookfl.client.slots import SlotState
 from rookfl.protocol.device import (
     MAX_REQUESTED_HOLD_SECONDS,
     CheckInReply,
@@ -58,6 +59,7 @@ class Slot(Struct, order=True, gc=False):
     routed_round_ids: dict[str, int] | None = None
     overload_backoff_seconds: float = 0.0
     report_history: ReportHistory | None = None
+    slot_state: SlotState | None = None
 
 
 class Scheduler:
@@ -83,6 +85,8 @@ class Scheduler:
         self._heap_changed = asyncio.Event()
         # Each ends one check-in that the server holds.
         self._hold_timeouts: set[asyncio.Timeout] = set()
+        # The last one that a server has sent to any phone.
+        self._last_slot_state: SlotState | None = None
         self.is_stopping = False
 
     def stop(self) -> None:
@@ -134,8 +138,10 @@ class Scheduler:
         index = random.randrange(slot.index, scenario.population_size, scenario.available_count)
         if index != slot.device_index:
             slot.device_index, slot.highest_version, slot.completed_round_id = index, 0, 0
-            slot.routed_round_ids = slot.report_history = None
-        phone = self._population.derive_phone(index)
+            slot.routed_round_ids = slot.report_history = slot.slot_state = None
+        phone, stored = self._population.derive_phone(index), self._target.stored_slots
+        if stored and self._last_slot_state and phone.can_prefetch and not slot.slot_state:
+            slot.slot_state = stored.create_state(phone.device_id, self._last_slot_state)
         simulated_seconds = (now - self._start_time) * scenario.time_scale
         availability = self._population.get_availability(phone, simulated_seconds)
         return phone if random.random() < availability else None
@@ -170,6 +176,7 @@ class Scheduler:
         client.completed_round_id = slot.completed_round_id
         client.routed_round_ids = slot.routed_round_ids or {}
         client.check_in_sender.backoff_seconds = slot.overload_backoff_seconds
+        client.slot_state = slot.slot_state
         participation: Participation | None = None
 
         def create_client(job_id: str) -> AsyncDeviceClient:
@@ -193,7 +200,12 @@ class Scheduler:
             if isinstance(reply, Pending):
                 continue
             slot.wake_time = client.next_check_in_time
+            if not isinstance(reply, Invitation) and reply.slots:
+                self._last_slot_state = client.slot_state
+            # A phone that cannot prefetch stands for an app of an earlier release.
+            slot.slot_state = client.slot_state = client.slot_state if phone.can_prefetch else None
             if isinstance(reply, Rejection):
+                slot.wake_time = client.get_wake_time()
                 if self._keeps_connections(slot):
                     continue
                 return
@@ -225,9 +237,18 @@ class Scheduler:
         client: AsyncDeviceClient,
         participation: Participation | None,
     ) -> CheckInReply | None:
-        """Return None after a failure. An invited phone retries instead, and keeps its prefetch."""
+        """Return None without a slot, or after a failure. An invited phone retries instead."""
         while not self.is_stopping:
-            await asyncio.sleep(client.next_check_in_time - time.monotonic())
+            wake_time = client.get_wake_time()
+            if (
+                wake_time > max(slot.wake_time, time.monotonic()) + _BATCH_SECONDS
+                and not client.prefetch_state
+            ):
+                slot.wake_time, slot.slot_state = wake_time, client.slot_state
+                break
+            await asyncio.sleep(wake_time - time.monotonic())
+            if not await client.confirm_slot():
+                continue
             if self.is_stopping:
                 break
             self.counters.check_in_count += 1
@@ -241,6 +262,7 @@ class Scheduler:
                 if client.prefetch_state is None:
                     delay = self._random.uniform(0, _MAX_FAILURE_DELAY_SECONDS)
                     slot.wake_time = max(time.monotonic() + delay, client.next_check_in_time)
+                    slot.slot_state = client.slot_state
                     break
             finally:
                 slot.overload_backoff_seconds = client.check_in_sender.backoff_seconds
@@ -258,7 +280,6 @@ class Scheduler:
                 return await client.check_in(
                     can_evaluate=self._context.can_evaluate,
                     can_prefetch=phone.can_prefetch,
-                    # A phone that cannot prefetch stands for an app of an earlier release.
                     hold_seconds=MAX_REQUESTED_HOLD_SECONDS if phone.can_prefetch else 0.0,
                 )
             finally:

@@ -94,7 +94,7 @@ class Snapshot:
     @property
     def compares_hosts(self) -> bool:
         """Whether the nodes measure their health. On one host they share a link and its cores."""
-        return len({node.host for node in self.nodes.values()}) > 1
+        return len({node.host for node in self.nodes.values() if node.role != "selector"}) > 1
 
     def get_healths(self, role: Role) -> dict[str, NodeHealth]:
         """Return what the ready nodes have reported, with `get_impairment`, by instance."""
@@ -150,7 +150,13 @@ class Snapshot:
     def is_assigned(self, job_id: str, node: Node) -> bool:
         """Return whether the aggregator `node` works for the job, once it is live."""
         aggregators = self._get_assigned_aggregators(job_id)
-        return aggregators is self.live_aggregators or node.instance in aggregators
+        has_all = aggregators is self.live_aggregators and node.role == "aggregator"
+        return has_all or node.instance in aggregators
+
+    @cached_property
+    def live_check_in_nodes(self) -> Mapping[str, Node]:
+        """The aggregators and selectors. Each answers the rejected check-ins of every job."""
+        return {key: node for key, node in self.live_nodes.items() if node.role != "coordinator"}
 
     @cached_property
     def live_aggregators(self) -> Mapping[str, Node]:

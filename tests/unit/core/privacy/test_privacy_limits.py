@@ -5,7 +5,6 @@ import pytest
 from msgspec import structs
 
 from rookfl.core.aggregation.accumulator import Accumulator
-from rookfl.core.devices.slots import Pacing, PeriodDecrease, find_steered_slots
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.secure.tail import TAIL_UNIT, split_tail
 from rookfl.protocol.disclosure import can_disclose
@@ -50,13 +49,3 @@ def test_sampled_rows_stay_within_their_multiple_of_the_clip_norm(
 def test_viewer_cannot_read_direction_classes():
     is_listed = "direction_class" in UpdateEntry.__struct_fields__
     assert not (is_listed and can_disclose("manifests", "viewer", is_private=False))
-
-
-@mark_known_bug("polling-gains-invitations")
-def test_polling_device_gets_no_slot_that_a_sleeping_one_misses():
-    pacing, extra_count = Pacing(10, (PeriodDecrease(0, 1000),)), 0
-    for device_id in map(str, range(100)):
-        wake_time = find_steered_slots(b"job key", device_id, Pacing(1000), 0).next_time
-        extra_count += find_steered_slots(b"job key", device_id, pacing, 0).next_time < wake_time
-    with expect_bug():
-        assert extra_count == 0

@@ -7,8 +7,9 @@ from msgspec import structs
 from rookfl.core.devices.slots import (
     SLOT_LIFETIME_SECONDS,
     Pacing,
-    PeriodDecrease,
+    PeriodChange,
     SlotSet,
+    derive_slot_key,
     find_steered_slots,
 )
 from rookfl.core.quality.fleet_sample import SAMPLE_SIZE
@@ -24,9 +25,11 @@ DEVICE_COUNT = 8000
 def list_slots(device_id, pacing, start_time, end_time):
     """Return the time of each slot, by its tag."""
     times, time = {}, start_time
-    while (time := find_steered_slots(JOB_KEY, device_id, pacing, time).next_time) < end_time:
+    while (
+        time := find_steered_slots(derive_slot_key(JOB_KEY, device_id), pacing, time).next_time
+    ) < end_time:
         time += 1e-6
-        slots = find_steered_slots(JOB_KEY, device_id, pacing, time)
+        slots = find_steered_slots(derive_slot_key(JOB_KEY, device_id), pacing, time)
         assert slots.last_time == pytest.approx(time, abs=1e-5)
         times[slots.tag] = round(time, 3)
     return times
@@ -51,20 +54,22 @@ def test_longer_period_only_cancels_slots():
         assert max(b - a for a, b in itertools.pairwise(shorter.values())) <= 2 * periods[0]
 
 
-def test_decrease_applies_fully_only_after_the_slot_that_a_device_was_told():
-    pacing, early_count = Pacing(10, (PeriodDecrease(0, 1000),)), 0
+def test_decrease_applies_only_after_the_slot_that_a_device_was_told():
+    pacing, early_count = Pacing(10, (PeriodChange(0, 1000),)), 0
     for device_id in map(str, range(500)):
-        wake_time = find_steered_slots(JOB_KEY, device_id, Pacing(1000), 0).next_time
+        wake_time = find_steered_slots(
+            derive_slot_key(JOB_KEY, device_id), Pacing(1000), 0
+        ).next_time
         early_count += len(list_slots(device_id, pacing, 0, wake_time - 0.001))
         window = wake_time + 0.001, wake_time + 50
         assert list_slots(device_id, pacing, *window) == list_slots(device_id, Pacing(10), *window)
-    assert 0 < early_count < 0.3 * 500
+    assert early_count == 0
 
 
 def test_slot_set_keeps_a_tag_for_the_lifetime_of_its_slot_and_then_drops_it():
     slots = SlotSet()
     for now in range(1, 1000):
-        assert slots.add_tags([now, now, max(1, now - int(SLOT_LIFETIME_SECONDS)), 0], now) == 1
+        assert slots.add_tags([now, now, max(1, now - int(SLOT_LIFETIME_SECONDS)), 0], now) == {now}
     assert slots.intersect_tags([0, 600, 700, 1000]) == {700}
 
 
@@ -88,9 +93,12 @@ def test_rounds_keep_their_pace_while_the_fleet_shrinks_to_a_quarter():
         assert model.run(140)["rounds"] == 20
 
 
-@mark_known_bug("sleeping-devices-delay-rounds")
-def test_rounds_keep_half_their_pace_after_most_of_the_fleet_leaves_at_once():
-    model = PacingModel(COHORT_SIZE)
+CDN_CASES = [pytest.param(False, marks=mark_known_bug("sleeping-devices-delay-rounds")), True]
+
+
+@pytest.mark.parametrize("has_cdn", CDN_CASES)
+def test_rounds_keep_half_their_pace_after_most_of_the_fleet_leaves_at_once(has_cdn):
+    model = PacingModel(COHORT_SIZE, has_cdn=has_cdn)
     model.add_devices("polite", 9000, 60)
     model.run(900)
     assert model.run(70)["rounds"] == 10
@@ -100,15 +108,29 @@ def test_rounds_keep_half_their_pace_after_most_of_the_fleet_leaves_at_once():
         assert model.run(70)["rounds"] >= 5
 
 
-@mark_known_bug("sleeping-devices-delay-rounds")
-def test_rounds_regain_half_their_pace_once_an_overload_ends():
-    model = PacingModel(COHORT_SIZE, round_seconds=70)
+@pytest.mark.parametrize("has_cdn", CDN_CASES)
+def test_rounds_regain_half_their_pace_once_an_overload_ends(has_cdn):
+    model = PacingModel(COHORT_SIZE, round_seconds=70, has_cdn=has_cdn)
     model.add_devices("polite", 3000, 60)
     model.run(1200)
     model._round_seconds = 7
     model.run(35)
     with expect_bug():
         assert model.run(70)["rounds"] >= 5
+
+
+def test_storm_adds_few_candidates_and_its_departure_costs_no_sleeping_device_its_slot():
+    model = PacingModel(5 * COHORT_SIZE)
+    model.add_devices("polite", 40_000, 60)
+    model.run(300)
+    period_seconds = model.job.pacing.period_seconds
+    model.add_devices("storm", 120_000, 30)
+    counts = model.run(35)
+    assert model.job.pacing.period_seconds > 2.5 * period_seconds
+    # With the whole lifetime of their slots, a quarter of the storm would be candidates.
+    assert counts["candidates"] < 0.08 * 120_000
+    model.remove_devices(120_000, "storm")
+    assert model.run(70)["rounds"] >= 9
 
 
 def test_paused_job_has_few_check_ins_and_resumes_within_a_minute():
