@@ -8,6 +8,7 @@ from async_lru import alru_cache
 
 from rookfl import tensors
 from rookfl.aggregator.artifacts import ArtifactStore
+from rookfl.aggregator.downloads.lru_files import LruFiles
 from rookfl.aggregator.round_cache import RoundCache
 from rookfl.auth.key_rings import KeyRing, derive_key
 from rookfl.core.aggregation.evaluation_rounds import EvaluationReceipts
@@ -15,7 +16,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import UpdateEntry, VersionRecord, decode_manifest
 from rookfl.core.records.quality import EvaluatedModel
-from rookfl.core.records.releases import MAX_RELEASE_COUNT, ReleasedModel
+from rookfl.core.records.releases import ReleasedModel, list_pinned_models
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS
 from rookfl.protocol.encodings import encode_model_copy
@@ -27,7 +28,9 @@ from rookfl.tensors.control_variates import remove_controls
 # For each kind of data: of one job that has rounds, or of all other jobs together.
 _CACHE_SIZE = 8
 # Frees the memory of a job whose devices have left.
-CACHE_TTL_SECONDS = 600
+_CACHE_TTL_SECONDS = 600
+# Of the released models of all jobs, in bytes.
+_MAX_RELEASED_SIZE = 384 * 2**20
 # Few devices ask for an older version, which is then fetched again.
 _RETAINED_VERSION_COUNT = 2
 
@@ -78,8 +81,8 @@ class JobCaches:
         self._job_caches: dict[str, _Cache] = {}
         self._shared_cache = _Cache(artifacts)
         # Apps download a release long after the job's cache has evicted its version.
-        cache = alru_cache(2 * MAX_RELEASE_COUNT, ttl=CACHE_TTL_SECONDS)
-        self.load_released_model = cache(self._fetch_released_model)
+        self._released_models = LruFiles[ReleasedModel, bytes](len)
+        self._fetch_release_once = alru_cache(maxsize=None, ttl=0)(self._fetch_released_model)
         view.events.job_listeners.append(self._update_cache)
 
     def get_job_key(self, job: Job) -> bytes:
@@ -122,10 +125,17 @@ class JobCaches:
         """Call only after the round has ended."""
         return await self._get_cache(job_id).load_receipts(self._view.store, job_id, round_id)
 
+    async def load_released_model(self, model: ReleasedModel) -> bytes:
+        if model in self._released_models:
+            return self._released_models.get_file(model)
+        return await self._fetch_release_once(model)
+
     async def _fetch_released_model(self, model: ReleasedModel) -> bytes:
         blob_id = BlobId(model.job_id, model.version, model.digest)
         content = await self._artifacts.fetch_file(blob_id, model.size)
-        return await asyncio.to_thread(remove_controls, content) if model.plain_file else content
+        content = await asyncio.to_thread(remove_controls, content) if model.plain_file else content
+        self._released_models.add_file(model, content, _MAX_RELEASED_SIZE)
+        return content
 
     def _get_cache(self, job_id: str) -> "_Cache":
         return self._job_caches.get(job_id, self._shared_cache)
@@ -133,6 +143,10 @@ class JobCaches:
     def _update_cache(self, job_id: str, before: Job | None, job: Job | None) -> None:
         if before and job:
             self._get_cache(job_id).evict_old_data(before, job)
+        if before and before.releases != (job.releases if job else None):
+            jobs = self._view.snapshot.jobs.values()
+            pinned = {model for item in jobs for model in list_pinned_models(item.releases)}
+            self._released_models.retain_files(pinned.__contains__)
         is_assigned = self._view.snapshot.is_assigned(job_id, self._view.node)
         if job and job.live_rounds and is_assigned:
             if job_id not in self._job_caches:
@@ -144,14 +158,14 @@ class JobCaches:
 class _Cache:
     def __init__(self, artifacts: ArtifactStore) -> None:
         self._artifacts = artifacts
-        self.load_model = alru_cache(_CACHE_SIZE, ttl=CACHE_TTL_SECONDS)(
+        self.load_model = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(
             artifacts.fetch_shared_file
         )
-        self.load_copy = alru_cache(2 * _CACHE_SIZE, ttl=CACHE_TTL_SECONDS)(
+        self.load_copy = alru_cache(2 * _CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(
             self._derive_quantized_model
         )
-        self.load_entries = alru_cache(_CACHE_SIZE, ttl=CACHE_TTL_SECONDS)(self._fetch_entries)
-        self.load_receipts = alru_cache(_CACHE_SIZE, ttl=CACHE_TTL_SECONDS)(read_receipts)
+        self.load_entries = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(self._fetch_entries)
+        self.load_receipts = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(read_receipts)
 
     def clear(self) -> None:
         for load in (self.load_model, self.load_copy, self.load_entries, self.load_receipts):

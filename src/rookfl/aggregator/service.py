@@ -25,7 +25,13 @@ from rookfl.auth.key_rings import KeyRing
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.control import GetActivity, ReadState
-from rookfl.node.peers.downloads import GetBlob, GetDerivedFile, GetModelPart, StageVersion
+from rookfl.node.peers.downloads import (
+    GetBlob,
+    GetDerivedFile,
+    GetModelPart,
+    MeasureRoundTrip,
+    StageVersion,
+)
 from rookfl.node.peers.learning import GetArrivals
 from rookfl.node.peers.lifecycle import GetScores
 from rookfl.node.peers.selection import (
@@ -124,6 +130,8 @@ class Aggregator:
                 return await self._model_parts.load_part(request)
             case GetDerivedFile():
                 return await self._deriver.serve_peer(request)
+            case MeasureRoundTrip():
+                return b""
             case GetBlob():
                 return await self.models.relay_model(request.blob_id)
             case GetCandidates():

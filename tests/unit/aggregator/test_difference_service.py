@@ -11,7 +11,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.aggregator.artifacts import ArtifactStore
-from rookfl.aggregator.downloads import derivation
+from rookfl.aggregator.downloads import derivation, nearby_peers
 from rookfl.aggregator.downloads.cdn import FileId
 from rookfl.aggregator.downloads.derivation import FAR, NEAR, VARIANTS, DerivedBytes, FileDeriver
 from rookfl.aggregator.downloads.differences import DifferenceService
@@ -19,6 +19,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds import transitions
 from rookfl.node.peers.decoding import decode_request
+from rookfl.node.peers.downloads import MeasureRoundTrip
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.tensors import compute_digest, encode_tensors
 
@@ -31,7 +32,7 @@ class FakeCluster:
     def __init__(self, step_deviation=0.1, aggregator_count=1):
         self.events = SimpleNamespace(job_listeners=[])
         self.job = transitions.create_job("job", "salt", JobConfig(), create_record(0), 0)
-        self.step_deviation = step_deviation
+        self.step_deviation, self.distant_names = step_deviation, set()
         self.aggregators = [FakeAggregator(self, str(index)) for index in range(aggregator_count)]
         self.service = self.aggregators[0].service
 
@@ -45,6 +46,9 @@ class FakeCluster:
         return self.job
 
     async def call(self, peer_url, request):
+        if isinstance(request, MeasureRoundTrip):
+            return await asyncio.sleep(0.05 * (peer_url in self.distant_names), b"")
+        assert peer_url not in self.distant_names
         request = decode_request(msgspec.msgpack.encode(request))
         return await self.aggregators[int(peer_url)].deriver.serve_peer(request)
 
@@ -63,7 +67,7 @@ class FakeAggregator:
 
     def __init__(self, cluster, name):
         self.snapshot, self.events = cluster, cluster.events
-        self.node = SimpleNamespace(name=name, url="", peer_url=name)
+        self.node = SimpleNamespace(name=name, url="", peer_url=name, failure_domain=name)
         self.deriver = FileDeriver(self, cluster, self)
         self.artifacts = ArtifactStore(self, None, bytes(32), "https://cdn")
         self.service = DifferenceService(self, self, self.artifacts, self.deriver)
@@ -190,6 +194,7 @@ async def test_differences_from_the_last_cohorts_previews_are_prepared(derivatio
 @pytest.mark.parametrize("aggregator_count", [2, 7])
 async def test_each_file_is_derived_once(derivation_counts, monkeypatch, aggregator_count):
     monkeypatch.setattr(derivation, "get_hedge_seconds", lambda _: 60)
+    monkeypatch.setattr(nearby_peers, "_MAX_ROUND_TRIP_SECONDS", 60)
     cluster = FakeCluster(aggregator_count=aggregator_count)
     cluster.publish_version()
     first, *others = await run_rounds(cluster, 3)
@@ -198,12 +203,22 @@ async def test_each_file_is_derived_once(derivation_counts, monkeypatch, aggrega
     assert set(derivation_counts.values()) == {1}
 
 
+async def test_no_file_is_fetched_from_another_region(derivation_counts):
+    cluster = FakeCluster(aggregator_count=2)
+    cluster.distant_names = {"0", "1"}
+    cluster.publish_version()
+    first, second = await run_rounds(cluster, 2)
+    assert (first, set(derivation_counts.values())) == (second, {2})
+
+
 @pytest.mark.parametrize("fault", ["refusal", "silence", "wrong_bytes"])
 async def test_aggregator_derives_the_files_of_a_failed_owner(monkeypatch, fault):
     monkeypatch.setattr(derivation, "get_hedge_seconds", lambda _: 0.01)
     healthy, cluster = FakeCluster(), FakeCluster(aggregator_count=3)
 
     async def fail_call(peer_url, request):
+        if isinstance(request, MeasureRoundTrip):
+            return b""
         if fault == "refusal":
             raise UnavailableError("this release does not serve the request")
         if fault == "silence":

@@ -1,11 +1,11 @@
-"""Derives each copy and difference on one aggregator of its job (journal/derived-files.md).
+"""Derives each copy and difference on one aggregator per region (journal/derived-files.md).
 
 Derivations are deterministic, so an aggregator that gets no prompt reply derives the file itself.
 """
 
 import asyncio
 import zlib
-from collections import OrderedDict
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +14,8 @@ from async_lru import alru_cache
 from rookfl.aggregator.caches import CopySettings, JobCaches, get_copy_settings
 from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.aggregator.downloads.difference_encoder import encode_difference, has_same_layout
+from rookfl.aggregator.downloads.lru_files import LruFiles
+from rookfl.aggregator.downloads.nearby_peers import NearbyPeers
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.downloads import FAR_PREVIEW, NEAR_PREVIEW, VARIANT_COUNT, Grid
 from rookfl.core.rounds.jobs import Job
@@ -75,18 +77,25 @@ _REPLY_DECODER = msgspec.msgpack.Decoder(DerivedBytes | None)
 
 class _JobFiles:
     def __init__(self) -> None:
-        # The least recently used is first. None means that the model has no quantized tensor.
-        self.files = OrderedDict[Derivation, DerivedBytes | None]()
+        # None means that the model has no quantized tensor.
+        self.files = LruFiles[Derivation, DerivedBytes | None](lambda x: len(x.content) if x else 0)
         # Copies can have equal digests, as the variants do after a small step.
         self.copy_digests: dict[Copy, str] = {}
 
     def add_file(self, derivation: Derivation, file: DerivedBytes | None) -> None:
-        self.files[derivation] = file
+        max_size = max(_MIN_CACHE_SIZE, _CACHE_SIZE_RATIO * derivation.copy.record.model_size)
+        self.files.add_file(derivation, file, max_size)
         if file:
             self.copy_digests[derivation.copy] = file.copy_digest
-        max_size = max(_MIN_CACHE_SIZE, _CACHE_SIZE_RATIO * derivation.copy.record.model_size)
-        while sum(len(item.content) for item in self.files.values() if item) > max_size:
-            self.files.popitem(last=False)
+
+    def retain_versions(self, records: Sequence[VersionRecord]) -> None:
+        def is_retained(item: Derivation) -> bool:
+            # A preview is a base while it is recent, and a late device needs a difference.
+            count = 2 if item.is_difference else 1 if item.copy.kind in VARIANTS else len(records)
+            return item.copy.record in records[-count:]
+
+        self.files.retain_files(is_retained)
+        self.copy_digests = {c: d for c, d in self.copy_digests.items() if c.record in records}
 
 
 class FileDeriver:
@@ -94,6 +103,7 @@ class FileDeriver:
         self._view = view
         self._transport = transport
         self._caches = caches
+        self.nearby_peers = NearbyPeers(view, transport)
         self._jobs: dict[str, _JobFiles] = {}
         self._load_step = alru_cache(_STEP_CACHE_SIZE, ttl=_STEP_TTL_SECONDS)(self._derive_step)
         # Concurrent callers share one call. A peer never joins a request to another peer.
@@ -108,8 +118,7 @@ class FileDeriver:
 
     def select_owner(self, job_id: str, kind: str) -> Node:
         """The variants have different owners, which derive them in parallel."""
-        aggregators = self._view.snapshot.get_active_aggregators(job_id).values()
-        nodes = sorted(aggregators, key=lambda node: node.name) or [self._view.node]
+        nodes = self.nearby_peers.list_aggregators(job_id) or [self._view.node]
         return nodes[(zlib.crc32(job_id.encode()) + _KINDS.index(kind)) % len(nodes)]
 
     def is_owner(self, job_id: str, kind: str) -> bool:
@@ -121,8 +130,7 @@ class FileDeriver:
         """Return None if the model has no copies. With `is_local`, ask no owner."""
         job_id = derivation.copy.job_id
         if (job := self._jobs.get(job_id)) and derivation in job.files:
-            job.files.move_to_end(derivation)
-            return job.files[derivation]
+            return job.files.get_file(derivation)
         if is_local or self.is_owner(job_id, derivation.copy.kind):
             return await self._derive_once(derivation)
         return await self._request_once(derivation)
@@ -196,15 +204,7 @@ class FileDeriver:
         elif (cache := self._jobs.get(job_id)) and not (before and before.latest == job.latest):
             # An aggregator of other jobs is only a CDN's origin.
             is_assigned = self._view.snapshot.is_assigned(job_id, self._view.node)
-            records = job.recent_versions if is_assigned else []
-            cache.copy_digests = {
-                c: d for c, d in cache.copy_digests.items() if c.record in records
-            }
-            for item in list(cache.files):
-                # A preview is a base while it is recent, and a late device needs a difference.
-                count = 2 if item.is_difference else 1 if item.copy.kind in VARIANTS else 0
-                if item.copy.record not in records[-count:]:
-                    del cache.files[item]
+            cache.retain_versions(job.recent_versions if is_assigned else [])
 
 
 def _encode_copy(step: ModelStep, grid: Grid) -> DerivedBytes | None:

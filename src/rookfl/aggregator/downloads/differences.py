@@ -135,6 +135,7 @@ class DifferenceService:
 
     async def prepare_previews(self, job: Job) -> None:
         """Every aggregator must recognize the previews, and a variant's owner needs their bytes."""
+        await self._deriver.nearby_peers.measure_domains(job.job_id)
         is_owner = any(self._deriver.is_owner(job.job_id, kind) for kind in VARIANTS)
         for kind in PREVIEW_GRIDS:
             await self.describe_copy(job, kind, None)

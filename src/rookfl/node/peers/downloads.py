@@ -43,3 +43,7 @@ class GetDerivedFile(PeerRequest, frozen=True):
     copy: CopyFields
     is_difference: bool
     base: CopyFields | None
+
+
+class MeasureRoundTrip(PeerRequest, frozen=True):
+    """To an aggregator. The reply is empty."""
