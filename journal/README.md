@@ -28,6 +28,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [sampling](sampling.md): Uploads of sampled rows, sized to the link
 - [difference-downloads](difference-downloads.md): Difference downloads: previews, three variants of a coarse copy, and no chain
 - [first-downloads](first-downloads.md): Coarse copies of a random version 0, a faster encoder, and the guard on coarse copies
+- [derived-files](derived-files.md): Deriving each download once, and the floor of its bytes and CPU time
+- [cdn](cdn.md): Encrypted files on any CDN
 - [upload-retries](upload-retries.md): Retried and concurrent uploads, and invalid metric values
 - [outliers](outliers.md): Rejecting the updates of faulty devices
 - [broken-builds](broken-builds.md): A broken build on most devices: outlier limits, and the guard by app version

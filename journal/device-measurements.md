@@ -35,6 +35,22 @@ overload did not recur.
 A prefetch does not raise `highest_version` and is not checked against it. An evaluation's first file
 can be an old version, and nothing is trained on unless an assignment names its digest.
 
+### Without the speed test's requests
+
+The download speed already comes from the prefetch. The test costs two requests and 64 kB, which were 4.5% of a round's phone bytes and 1.6% of an
+aggregator's main thread, without the parsing of heads. No replacement was as accurate, so both requests stay.
+
+| Option | Result |
+|---|---|
+| The first range's latency, instead of the empty request | 6,151 simulated phones recorded both, on an overloaded machine. The upload speed came out over 1.25 times higher for 60% of them, and 4.6 times at the 90th percentile. |
+| The same, less the server's wait in `Server-Timing` | 55%, and 4.4 times. The header is computed before the response waits for its turn, and a handshake is not in it. A CDN's latency is another server's. |
+| The empty request only if that latency exceeds a third of the test | 22% of the phones skip it, with errors up to 32%. That saves about 0.2 CPU-seconds per 6,000, and the errors go to the slowest phones, which set the budget. |
+| The server times the body | Not built. It needs no latency, but a buffering proxy or a busy phone process would falsify it. |
+| The last round's upload | Not built. A phone takes part about once a day, often on another network. |
+| A fixed ratio to the download speed | Not built. It would fit the simulator, whose two directions share one quality, and no real asymmetric link. |
+
+An error here is upward, which makes a phone late, and the repetition catches only results that are too low.
+
 ## Training speed and text
 
 Timing the app's function on the prefetched model was the first plan, as a default. It breaks a function

@@ -93,6 +93,7 @@ On the loaded cluster, each aggregator's encoding took 0.2 to 0.85 s. Millisecon
 - zlib needed about 30 ns for each byte of residuals, in which it finds no strings. The kernel writes one DEFLATE block
   of literals for each class, and its files were up to 0.05 bits per value smaller. Clients need no change. zlib still writes
   the scales, and the residuals of a small model, where the kernel's 140-byte tables would matter. A cold start compiles for up to 3.5 s more.
+  zlib [has replaced it](derived-files.md#the-huffman-coder) since.
 - Most phones hold a far preview, and their differences were derived only when the first one asked, after the opening.
   An aggregator now prepares those from previews as old as the last cohort's, while the version is being published.
 
