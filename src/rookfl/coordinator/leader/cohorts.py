@@ -62,8 +62,8 @@ class TrackedCohort:
             if can_prefetch
         }
 
-    def add_reply(self, instance: str, reply: Readiness) -> None:
-        self.replies[instance], now = reply, asyncio.get_running_loop().time()
+    def add_reply(self, instance: str, reply: Readiness, now: float = 0.0) -> None:
+        self.replies[instance] = reply
         # A few devices that need float32 must not stand for the cohort.
         sizes = [item.prefetch_size for item in self.replies.values() if item.prefetch_size]
         self.prefetch_size = statistics.median_low(sizes or [0])
@@ -168,10 +168,10 @@ class CohortTracker:
             return GetReadiness(self._job_id, sequences)
 
         replies = await call_aggregators(self._view, self._transport, create_request)
+        live_nodes, now = self._view.snapshot.live_nodes, self._loop.time()
         for instance, content in replies.items():
             for round_id, reply in _READINESS_DECODER.decode(content).items():
-                cohorts[round_id].add_reply(instance, reply)
-        live_nodes, now = self._view.snapshot.live_nodes, self._loop.time()
+                cohorts[round_id].add_reply(instance, reply, now)
         for round_ in job.invited_rounds:
             cohort = cohorts[round_.round_id]
             cohort.impaired_instances |= self._view.snapshot.set_aside_instances
