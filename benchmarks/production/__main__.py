@@ -56,6 +56,7 @@ _SMALL_FLEET = {"available_count": 100_000, "ramp_up_seconds": 37.5, "session_se
 _TRAFFIC_COUNTERS = (
     "connection_count",
     "handshake_count",
+    "cdn_connection_count",
     "request_count",
     "check_in_count",
     "failed_check_in_count",
@@ -88,12 +89,11 @@ def summarize_versions(samples, rounds, versions):
     totals["invited_count"] = sum(round_.invited_count for round_ in attempts)
     totals["update_count"] = sum(round_.update_count for round_ in attempts)
     cpu_seconds = [(samples[v] - samples[v - 1])["server_cpu_seconds"] for v in versions]
+    connection_count = totals["connection_count"] - totals["cdn_connection_count"]
     failed_share = totals["failed_check_in_count"] / totals["check_in_count"]
     return {key: round(value / len(versions), 2) for key, value in totals.items()} | {
         "median_server_cpu_seconds": round(statistics.median(cpu_seconds), 2),
-        "connections_per_invitation": round(
-            totals["connection_count"] / totals["invited_count"], 2
-        ),
+        "connections_per_invitation": round(connection_count / totals["invited_count"], 2),
         "failed_check_in_percent": round(100 * failed_share, 3),
         "abandoned_count": sum(round_.phase is not Phase.PUBLISHED for round_ in attempts),
     }
@@ -187,7 +187,9 @@ def run_benchmark(
         arguments = cluster, config, encode_tensors(model), scenario, process_count, round_count
         summary = asyncio.run(measure_rounds(*arguments))
     summary |= measure_round_floor(summary, model, config, aggregator_count)
-    summary["floor_ratio"] = round(summary["server_cpu_seconds"] / summary["floor_cpu_seconds"], 2)
+    # The floor includes the CDN's handshakes and bytes.
+    cpu_seconds = summary["server_cpu_seconds"] + summary.get("cdn_cpu_seconds", 0)
+    summary["floor_ratio"] = round(cpu_seconds / summary["floor_cpu_seconds"], 2)
     summary["slow_node_round_ratio"] = measure_slow_node() if has_slow_node else None
     report_summary(summary)
 

@@ -25,6 +25,7 @@ from rookfl.node.config import TlsConfig
 from rookfl.simulator.network.pool import Network
 from rookfl.tensors import flatten_tensors
 from rookfl.tensors.quantization import CODE_BITS, quantize_values
+from testkit.load.first_contacts import SilentObserver
 
 _HOST = "127.0.0.1"
 _SAMPLE_COUNT = 1000
@@ -33,17 +34,6 @@ _TRANSFER_SIZE = 512 * 1024
 # About the sizes of a check-in and its reply.
 _REQUEST_BODY = bytes(500)
 _RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 500\r\n\r\n" + bytes(500)
-
-
-class _SilentObserver:
-    def record_connection(self):
-        pass
-
-    def record_handshake(self):
-        pass
-
-    def record_read_delay(self, seconds):
-        pass
 
 
 def _serve_connections(listener, certificate_file, connection_count):
@@ -64,7 +54,7 @@ async def _send_requests(port, certificate_file, connection_count, request_count
     network, headers = Network(certificate_file), {"Content-Length": str(len(_REQUEST_BODY))}
     request = Request("POST", f"https://{_HOST}:{port}/", headers, _REQUEST_BODY)
     for _ in range(connection_count):
-        async with network.create_pool(_SilentObserver()) as pool:
+        async with network.create_pool(SilentObserver()) as pool:
             for _ in range(request_count):
                 async with pool.send_request(request) as response:
                     await response.read_body()

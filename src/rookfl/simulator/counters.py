@@ -16,6 +16,8 @@ class Counters(Struct):
     connection_count: int = 0
     # The connections that neither timed out nor were refused. 0 through a proxy.
     handshake_count: int = 0
+    # The part of `handshake_count` that a CDN answered.
+    cdn_connection_count: int = 0
     request_count: int = 0
     # Phones that were invited before their round opened.
     invitation_count: int = 0

@@ -14,6 +14,7 @@ from rookfl.simulator.network.pool import PoolObserver
 PoolFactory = Callable[[PoolObserver], AbstractAsyncContextManager[Transport]]
 
 _CHECK_IN_SUFFIX = CHECK_IN_PATH.rpartition("}")[2]
+_CDN_PATH_PREFIX = "/v1/cdn/"
 
 
 class Connections:
@@ -45,6 +46,8 @@ class Connections:
         await self.clock.sleep(self._round_trip_seconds / 2)
         self._counters.request_count += 1
         async with self._transport.send_request(request) as response:
+            if _CDN_PATH_PREFIX in request.url:
+                self._counters.cdn_connection_count += self._pending_handshake_count
             # The server may have held a check-in, and a round starts with its reply.
             if request.url.endswith(_CHECK_IN_SUFFIX):
                 self.clock.reset_lag()
