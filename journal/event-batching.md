@@ -1,0 +1,42 @@
+# The device listener polls on a timer
+
+## Problem
+
+The same handshake cost a server 1.59 ms at 400 a second, and 0.79 ms in bursts of 100. A process that wakes up for one event
+pays for a context switch, and then runs with cold caches. server-cpu.md had tried a sleep of 2 or 8 ms and gained 3%, but its
+aggregators were saturated, so their batches were already large. With held responses and slots they are idle about half of the time.
+
+## Options
+
+Three servers ran at once on a busy machine, each with its own client process. Each got 100 phones a second, which is an aggregator's
+share of a full-size round. A phone made one TLS handshake and five small requests. The figure is the server's CPU ms per phone.
+
+| Option | Runs | Verdict |
+|---|---|---|
+| A wake-up per event | 2.72, 2.65, 2.81 | |
+| Poll the device sockets every 5 ms | 2.42, 2.42, 2.50 | |
+| **Every 10 ms** | 2.11, 2.03, 2.15 | Kept: 23% less |
+| Every 20 ms | Not run | A download gets 256 KiB per poll, which would be 100 Mbit/s, below the fastest phones. |
+| Put the whole loop to sleep for 5 or 10 ms | 1.59, 1.57 against 1.83, one run at another load | Each hop of a commit or a peer's request would wait too. |
+
+The scheduler changes to the timer when two events come within the interval and it has at least 128 sockets. It serves until both
+queues are empty, and only then pauses, so a saturated server never waits. An empty poll returns it to wake-ups. A few clients
+that send one request after another, such as a test or a proxy's first connections, therefore see no delay.
+
+The cost is 5 ms on average for each step of a request, beside a phone's round trip of 80 ms. `Server-Timing` includes it.
+
+## What else a first contact costs
+
+`perf` on two aggregators that answered 350 first contacts a second each: interpreter 39%, OpenSSL 30%, kernel 17%, libc 9%. No
+function but the interpreter's loop has over 2.3%. The check-in itself is an eighth.
+
+| Option | Gain | Verdict |
+|---|---|---|
+| **No session tickets at selectors** | 41 of a warm handshake's 306 µs, and a packet | Kept. A phone's next connection goes to an aggregator. `SSL_OP_NO_TICKET` needs the session cache off, or OpenSSL sends stateful tickets. |
+| **`SSL_MODE_NO_AUTO_CHAIN`** | 11 µs | Kept. The chain comes from the file. |
+| Read the ClientHello in the accepting turn | About 2%, by counting turns | Not built. A burst of accepts would bypass the scheduler's fairness. |
+| No `close_notify` after the client's | 2.5% of the samples | Not built. RFC 9112, section 9.8, requires the attempt. |
+| Cache a verified token per connection | 2% of an aggregator | Not built. A member now makes few requests, and a retired key must end at once. |
+
+Long bodies are near their floor. By the samples of a busy machine, a download costs 0.75 ms per MB and an upload 1.3, against 0.4 to
+0.5 on idle blocking sockets. The rest needs kernel TLS, which the test kernel lacks.
