@@ -10,6 +10,7 @@ import typer
 from testkit.clusters import CORES
 
 DEFAULT_AGGREGATOR_COUNT = max(3, min(8, len(CORES) // 4))
+DEFAULT_SELECTOR_COUNT = max(1, len(CORES) // 8)
 DEFAULT_LOAD_PROCESS_COUNT = max(2, len(CORES) // 2)
 FULL_PARAMETER_COUNT = 2_097_152
 

@@ -8,6 +8,7 @@ servers and the load have separate cores. The last line is JSON.
 """
 
 import asyncio
+import math
 import multiprocessing
 import os
 import time
@@ -26,10 +27,12 @@ from testkit.load.load_meter import LoadMeter
 
 _PARAMETER_COUNT = 1024
 _START_DELAY_SECONDS = 1.0
+_MIN_RATE_PER_PROCESS = 200
 
 
 async def measure_contacts(cluster, rate, seconds, load_cores):
-    count, process_count = round(rate * seconds), len(load_cores)
+    count = round(rate * seconds)
+    process_count = min(len(load_cores), math.ceil(rate / _MIN_RATE_PER_PROCESS))
     arguments = cluster, JobConfig(), _PARAMETER_COUNT, process_count
     async with start_job(*arguments, load_cores=load_cores) as job:
         process_ids = [process.pid for process in multiprocessing.active_children()]

@@ -47,7 +47,7 @@ class Server:
 
 
 @contextlib.asynccontextmanager
-async def start_server(handler, use_tls=False):
+async def start_server(handler, use_tls=False, **options):
     with socket.create_server((HOST, 0)) as probe, socket.create_server((HOST, 0)) as other_probe:
         ports = probe.getsockname()[1], other_probe.getsockname()[1]
     file, client_context = create_certificate()
@@ -56,7 +56,7 @@ async def start_server(handler, use_tls=False):
     handlers = {ListenerConfig(port, "http://test", HOST): handler for port in ports}
     async with (
         asyncio.timeout(120),
-        serve_requests(handlers, tls, server.overload_reported.set) as server.table,
+        serve_requests(handlers, tls, server.overload_reported.set, **options) as server.table,
     ):
         try:
             yield server

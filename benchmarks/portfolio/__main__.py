@@ -40,7 +40,6 @@ from testkit.network import enter_private_namespaces
 
 # 2 million available phones for 39,000 invited.
 _AVAILABLE_PER_INVITED = 50
-_RAMP_UP_SECONDS = 30
 _INVITED_PER_PROCESS = 500
 # The round in progress at the loss, and those whose cohorts were already invited.
 _RECOVERY_VERSION_COUNT = 3
@@ -152,7 +151,6 @@ def run_benchmark(
             seed=seed,
             deltas="synthetic",
             available_count=_AVAILABLE_PER_INVITED * cohort_size,
-            ramp_up_seconds=_RAMP_UP_SECONDS,
         )
         target = Target(cluster.device_urls, job_id, cluster.device_key, cluster.ca_file)
         simulation = Simulation(scenario, target, math.ceil(cohort_size / _INVITED_PER_PROCESS))

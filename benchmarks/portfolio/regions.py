@@ -18,7 +18,11 @@ class RegionalCluster(LocalCluster):
     """Requires `enter_private_namespaces`. Each node is a machine, and each region a domain."""
 
     def __init__(self, directory: Path, aggregator_count: int) -> None:
-        counts = {"coordinator": _COORDINATOR_COUNT, "aggregator": aggregator_count}
+        counts = {
+            "coordinator": _COORDINATOR_COUNT,
+            "aggregator": aggregator_count,
+            "selector": _REGION_COUNT,
+        }
         self.regions = {
             f"{role}-{index}": index % _REGION_COUNT
             for role, count in counts.items()
@@ -40,7 +44,13 @@ class RegionalCluster(LocalCluster):
             ]
             for role in counts
         }
-        write_cluster_files(directory, nodes["coordinator"], nodes["aggregator"], use_tls=True)
+        write_cluster_files(
+            directory,
+            nodes["coordinator"],
+            nodes["aggregator"],
+            use_tls=True,
+            selectors=nodes["selector"],
+        )
         super().__init__(directory)
         self.command_prefixes = {name: network.get_command_prefix(name) for name in self.regions}
 

@@ -19,6 +19,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from dataclasses import replace
 from typing import Annotated
 
 import psutil
@@ -28,6 +29,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.command_line import (
     DEFAULT_AGGREGATOR_COUNT,
     DEFAULT_LOAD_PROCESS_COUNT,
+    DEFAULT_SELECTOR_COUNT,
     CdnOption,
     JobOption,
     ScenarioOption,
@@ -47,11 +49,14 @@ from testkit.clusters import create_operator, start_cluster, verify_history
 from testkit.job_configs import ROUND_TIMEOUT_SECONDS
 from testkit.load.load_meter import LoadMeter
 from testkit.load.server_meter import ServerMeter
+from testkit.stored_slots import read_stored_slots
 from tests.programs import extend_search_path
 
 _JOB_ID = "model"
 # The cohorts of the first rounds are invited together.
 _WARMUP_COUNT = 3
+# A settled job has 1.25 slots per member in each round of 8 s.
+_SLOT_SECONDS_PER_MEMBER = 8 / 1.25
 _SMALL_FLEET = {"available_count": 100_000, "ramp_up_seconds": 37.5, "session_seconds": 450}
 _TRAFFIC_COUNTERS = (
     "connection_count",
@@ -109,14 +114,19 @@ def summarize_arrival(samples, rounds, versions):
     } | {f"arrival_{key}": summary.get(key) for key in keys}
 
 
-async def measure_rounds(cluster, config, model, scenario, process_count, round_count):
+async def measure_rounds(
+    cluster, config, model, scenario, process_count, round_count, stored_period_seconds
+):
     """Measure the rounds while the phones arrive, and the first `round_count` that start later."""
     target = Target(cluster.device_urls, _JOB_ID, cluster.device_key, cluster.ca_file)
-    simulation, meter = Simulation(scenario, target, process_count), ServerMeter(cluster)
-    load_meter = LoadMeter(simulation.get_process_ids)
     async with HttpTransport(cluster.ca_file) as transport:
         operator = create_operator(cluster, transport)
         await operator.create_job(_JOB_ID, config, model)
+        if stored_period_seconds:
+            slots = await read_stored_slots(cluster, _JOB_ID, stored_period_seconds)
+            target = replace(target, stored_slots=slots)
+        simulation, meter = Simulation(scenario, target, process_count), ServerMeter(cluster)
+        load_meter = LoadMeter(simulation.get_process_ids)
         samples, rounds, versions = [read_totals(meter, simulation)], {}, None
         ramp_end_time = time.monotonic() + scenario.ramp_up_seconds
         async with asyncio.TaskGroup() as tasks:
@@ -172,6 +182,10 @@ def run_benchmark(
         ),
     ] = True,
     has_small_fleet: Annotated[bool, typer.Option("--small-fleet")] = False,
+    selector_count: Annotated[int, typer.Option(min=0)] = DEFAULT_SELECTOR_COUNT,
+    has_stored_state: Annotated[
+        bool, typer.Option("--stored-state", help="Each phone has its slots of an earlier day.")
+    ] = False,
     use_cdn: CdnOption = False,
     job_settings: JobOption = "",
     scenario_settings: ScenarioOption = "",
@@ -183,9 +197,14 @@ def run_benchmark(
     fleet = _SMALL_FLEET if has_small_fleet else {}
     scenario = parse_settings(scenario_settings, Scenario, deltas="synthetic", **fleet)
     model = create_model(preset, scenario.seed)
-    with start_cluster(aggregator_count, use_tls=True, use_cdn=use_cdn) as cluster:
+    period_seconds = None
+    if has_stored_state:
+        period_seconds = _SLOT_SECONDS_PER_MEMBER * scenario.available_count / config.cohort_size
+    with start_cluster(
+        aggregator_count, use_tls=True, use_cdn=use_cdn, selector_count=selector_count
+    ) as cluster:
         arguments = cluster, config, encode_tensors(model), scenario, process_count, round_count
-        summary = asyncio.run(measure_rounds(*arguments))
+        summary = asyncio.run(measure_rounds(*arguments, period_seconds))
     summary |= measure_round_floor(summary, model, config, aggregator_count)
     # The floor includes the CDN's handshakes and bytes.
     cpu_seconds = summary["server_cpu_seconds"] + summary.get("cdn_cpu_seconds", 0)

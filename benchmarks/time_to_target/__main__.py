@@ -81,6 +81,7 @@ async def measure_job(cluster, config, scenario, process_count, max_version):
 def run_benchmark(
     seed: int = 1,
     aggregator_count: Annotated[int, typer.Option(min=2)] = _DEFAULT_AGGREGATOR_COUNT,
+    selector_count: Annotated[int, typer.Option(min=0)] = 0,
     process_count: Annotated[int, typer.Option(min=1)] = DEFAULT_LOAD_PROCESS_COUNT,
     max_version: Annotated[int, typer.Option(min=1, help="Give up after this version.")] = 60,
     is_secure: Annotated[
@@ -97,7 +98,12 @@ def run_benchmark(
         scenario_settings, Scenario, seed=seed, emulated_model_size=model_size
     )
     use_key_holders = config.secure_aggregation is not None
-    with start_cluster(aggregator_count, use_tls=True, use_key_holders=use_key_holders) as cluster:
+    with start_cluster(
+        aggregator_count,
+        use_tls=True,
+        use_key_holders=use_key_holders,
+        selector_count=selector_count,
+    ) as cluster:
         summary = asyncio.run(measure_job(cluster, config, scenario, process_count, max_version))
     report_summary(summary)
 

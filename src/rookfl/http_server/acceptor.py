@@ -42,18 +42,20 @@ class Acceptor:
         scheduler: Scheduler,
         add_stream: Callable[[Stream], None],
         table: ConnectionTable,
-        refuses_excess: bool = False,
+        serves_first_contacts: bool = False,
     ) -> None:
         listener, policy = open_listener(address, tls)
         self._listener = listener
-        self._context = create_tls_context(tls, policy) if tls and policy else None
+        self._serves_first_contacts = serves_first_contacts
+        self._context = None
+        if tls and policy:
+            self._context = create_tls_context(tls, policy, not serves_first_contacts)
         if tls:
             watch_tls_files(tls, self, lambda acceptor: acceptor._load_certificate(tls))
         self._scheduler = scheduler
         self._add_stream = add_stream
         self._handshakes = HandshakeQueue()
         self._table = table
-        self._refuses_excess = refuses_excess
         self._priority_addresses = table.priority_addresses
         # Accepted and never served, each with the time at which it is closed.
         self._shed_connections: deque[tuple[float, socket.socket]] = deque()
@@ -82,7 +84,8 @@ class Acceptor:
         return now - min(start_time or now for start_time in start_times)
 
     def _load_certificate(self, tls: TlsConfig) -> None:
-        self._context = create_tls_context(tls, tls.create_server_context())
+        policy = tls.create_server_context()
+        self._context = create_tls_context(tls, policy, not self._serves_first_contacts)
 
     def _start_accepting(self) -> None:
         # The listener takes turns with the requests, so that it cannot outpace them.
@@ -96,7 +99,7 @@ class Acceptor:
     def _accept_connections(self, events: int) -> None:
         is_full = self._handshakes.is_full(has_priority=False)
         if self._handshakes.is_full(has_priority=True) or (
-            is_full and not self._refuses_excess and self._priority_addresses.is_empty()
+            is_full and not self._serves_first_contacts and self._priority_addresses.is_empty()
         ):
             # The kernel ignores the excess at no cost.
             self._pause_accepting()

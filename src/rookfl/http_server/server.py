@@ -42,13 +42,14 @@ async def serve_requests(
     handlers: Mapping[ListenerConfig, Handler],
     tls: TlsConfig | None,
     report_overload: Callable[[], None],
-    refuses_excess: bool = False,
+    serves_first_contacts: bool = False,
 ) -> AsyncIterator[ConnectionTable]:
     """Listen for the duration of the context. A handler is cancelled if its client disconnects.
 
     Each listener has its own accept queue and handshake threads, and they share all other limits.
     `report_overload` is called every second while handshakes or requests have a lasting backlog.
-    With `refuses_excess`, every connection beyond the capacity is closed, so its client backs off.
+    With `serves_first_contacts`, every connection beyond the capacity is closed, so its client
+    backs off, and no client gets a TLS session ticket.
     """
     max_count = int(_CONNECTION_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     table = ConnectionTable(max_count)
@@ -69,7 +70,9 @@ async def serve_requests(
         for listener, handler in handlers.items():
             serve = functools.partial(_serve_connection, handler=handler)
             add_stream = functools.partial(table.add_stream, serve=serve)
-            acceptors.append(Acceptor(listener, tls, scheduler, add_stream, table, refuses_excess))
+            acceptors.append(
+                Acceptor(listener, tls, scheduler, add_stream, table, serves_first_contacts)
+            )
             stack.callback(acceptors[-1].close)
         stack.callback(asyncio.create_task(check_connections()).cancel)
         yield table

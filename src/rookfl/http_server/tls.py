@@ -24,11 +24,15 @@ from rookfl.system.tls_records import RECORD_SIZE, read_records, send_close_noti
 _MAX_SHORT_RECORDS_PER_READ = 256
 # Every TLS 1.3 client has it, and its hash and cipher are the cheapest (journal/server-cpu.md).
 _PREFERRED_CIPHER = "TLS_AES_128_GCM_SHA256"
+# SSL_MODE_NO_AUTO_CHAIN. The certificate file has the whole chain.
+_MODE_NO_AUTO_CHAIN = 8
 
 _LIBRARY: Any = Binding.lib
 
 
-def create_tls_context(tls: TlsConfig, policy: ssl.SSLContext) -> SSL.Context:
+def create_tls_context(
+    tls: TlsConfig, policy: ssl.SSLContext, sends_tickets: bool = True
+) -> SSL.Context:
     """Return a server context with the protocol versions and ciphers of `policy`."""
     context = SSL.Context(SSL.TLS_SERVER_METHOD)
     # Debian's Python has `MINIMUM_SUPPORTED`, a negative value that OpenSSL refuses.
@@ -45,7 +49,11 @@ def create_tls_context(tls: TlsConfig, policy: ssl.SSLContext) -> SSL.Context:
     )
     # HTTP's framing detects a truncated request, and a half-closed client expects its response.
     context.set_options(SSL.OP_IGNORE_UNEXPECTED_EOF)
-    context.set_mode(SSL.MODE_RELEASE_BUFFERS)
+    context.set_mode(SSL.MODE_RELEASE_BUFFERS | _MODE_NO_AUTO_CHAIN)
+    if not sends_tickets:
+        # With the cache on, OpenSSL would send stateful tickets instead.
+        context.set_options(SSL.OP_NO_TICKET)
+        context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     context.clear_mode(_LIBRARY.SSL_MODE_ENABLE_PARTIAL_WRITE)
     context.use_certificate_chain_file(tls.certificate_file)
     context.use_privatekey_file(tls.key_file)

@@ -161,6 +161,13 @@ def test_storm_arrives_and_leaves_between_timed_rounds(run_benchmark):
     assert not summary["has_stalled"]
 
 
+def test_first_contacts_are_answered_by_the_selectors(run_benchmark):
+    _, summary = run_benchmark("first_contacts", "--rate 20 --seconds 2 --selector-count 1")
+
+    assert summary["answered_per_second"] > 0
+    assert summary["selector_cpu_ms_per_answer"] > 0
+
+
 def test_endurance_abandons_every_tenth_round(run_benchmark):
     lines, summary = run_benchmark("endurance", "--rounds 10")
 

@@ -98,3 +98,14 @@ async def test_rsa_key_and_chain_may_share_a_crlf_file(version, tmp_path, monkey
 
     async with start_server(handle_request, use_tls=True) as server:
         await assert_is_served(*await server.connect())
+
+
+@pytest.mark.parametrize("serves_first_contacts", [False, True])
+async def test_first_contacts_get_no_session_ticket(serves_first_contacts):
+    async with start_server(
+        handle_request, use_tls=True, serves_first_contacts=serves_first_contacts
+    ) as server:
+        reader, writer = await server.connect()
+        writer.write(b"GET / HTTP/1.1\r\n\r\n")
+        assert (await read_response(reader))[0] == 200
+        assert writer.get_extra_info("ssl_object").session.has_ticket != serves_first_contacts
