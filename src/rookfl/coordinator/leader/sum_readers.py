@@ -18,6 +18,7 @@ from rookfl.core.records.manifest import Manifest, RoundPlan, decode_manifest
 from rookfl.core.rounds.jobs import PlannedRound, ShardHead
 from rookfl.core.secure.sums import get_sum_length
 from rookfl.core.versions.publication import Publication, RoundSummary
+from rookfl.core.weighting.completion import create_cell_rows
 from rookfl.tensors import Schema
 
 
@@ -54,6 +55,9 @@ class PlainSumReader(SumReader):
         self._config = config
         self._plan = plan
         self._parent = parent
+        if cells := sorted(plan.cell_counts):
+            # This fills a cache while the round is open.
+            create_cell_rows(cells)
 
     async def summarize_reports(
         self, heads: Sequence[ShardHead], accumulator: Accumulator

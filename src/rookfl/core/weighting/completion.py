@@ -5,6 +5,7 @@ that in every level of every feature, the updates represent as many devices as w
 """
 
 from collections.abc import Hashable, Iterable, Sequence
+from functools import lru_cache
 from itertools import product, zip_longest
 
 import numpy as np
@@ -70,7 +71,13 @@ class Rows:
 
 
 def create_cell_rows(cells: Sequence[tuple[str, int]]) -> Rows:
-    """Each of `cells` is a stratum and a device class."""
+    """Each of `cells` is a stratum and a device class. The result must not be changed."""
+    return _create_cached_rows(tuple(cells))
+
+
+# A round's plan, metrics and learning state need the same rows, which take 30 ms at full size.
+@lru_cache(maxsize=16)
+def _create_cached_rows(cells: tuple[tuple[str, int], ...]) -> Rows:
     strata, device_classes = zip(*cells, strict=True)
     return Rows(strata, device_classes, has_interactions=True)
 

@@ -41,8 +41,15 @@ class Feature:
 
 def create_interaction(first: Feature, second: Feature) -> Feature:
     """Return the feature whose levels are the pairs of a level of `first` and one of `second`."""
-    pairs = zip(first.indices.tolist(), second.indices.tolist(), strict=True)
-    return Feature(_INTERACTION_PREFIX, (f"{first.levels[i]}/{second.levels[j]}" for i, j in pairs))
+    codes = first.indices * len(second.levels) + second.indices
+    _, first_rows, inverse = np.unique(codes, return_index=True, return_inverse=True)
+    # Only each pair's first row is formatted. The levels keep the order of those rows.
+    rows = np.sort(first_rows)
+    pairs = zip(first.indices[rows].tolist(), second.indices[rows].tolist(), strict=True)
+    names = (f"{first.levels[i]}/{second.levels[j]}" for i, j in pairs)
+    feature = Feature(_INTERACTION_PREFIX, names)
+    feature.indices = feature.indices[np.searchsorted(rows, first_rows)][inverse]
+    return feature
 
 
 def update_statistics(
