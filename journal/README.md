@@ -116,6 +116,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [process-memory](process-memory.md): Process memory: return what a round no longer needs
 - [admission](admission.md): Admission: two ready queues, handshakes on threads, thinned slots
 - [upload-stalls](upload-stalls.md): The last uploads of a round stalled on idle links
+- [job-aggregators](job-aggregators.md): Each job has its own aggregators
+- [job-priority](job-priority.md): Priority when cores are short: wait between rounds
+- [increments](increments.md): Fewer checkpoints, and uploads instead of a sum
+- [upload-cost](upload-cost.md): The cost of adding an upload
 - [placement](placement.md): Placing work by capacity, and setting nodes aside
 - [link-pings](link-pings.md): Continuous pings, and prefetches on a full link
 
