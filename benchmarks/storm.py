@@ -17,6 +17,7 @@ import contextlib
 import json
 import statistics
 import time
+from dataclasses import replace
 from typing import Annotated
 
 import typer
@@ -43,6 +44,7 @@ from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
 from testkit.clusters import create_operator, start_cluster, verify_history
 from testkit.load.load_meter import LoadMeter
+from testkit.stored_slots import read_stored_slots
 from tests.programs import extend_search_path
 
 _JOB_ID = "model"
@@ -79,24 +81,21 @@ class VersionFollower:
         return waits
 
 
-def create_fleets(scenario, target, process_count, arrival_seconds):
-    """Return the running fleet and the storm, which have the even and the odd half of the slots."""
+def create_fleet(scenario, target, process_count, parity):
+    """The running fleet and the storm have the even and the odd half of the slots."""
     doubled = structs.replace(scenario, available_count=2 * scenario.available_count)
-    arriving = structs.replace(doubled, ramp_up_seconds=arrival_seconds * scenario.time_scale)
-    count = 2 * process_count
-    return (
-        Simulation(doubled, target, count, range(0, count, 2)),
-        Simulation(arriving, target, count, range(1, count, 2)),
-    )
+    return Simulation(doubled, target, 2 * process_count, range(parity, 2 * process_count, 2))
 
 
-async def measure_storm(follower, fleet, storm, ramp_seconds, storm_seconds, round_count):
-    meters = [LoadMeter(simulation.get_process_ids) for simulation in (fleet, storm)]
+async def measure_storm(follower, fleet, create_storm, ramp_seconds, storm_seconds, round_count):
+    meters = [LoadMeter(fleet.get_process_ids)]
     async with asyncio.TaskGroup() as tasks:
         fleet_tasks = [tasks.create_task(fleet.run())]
         await follower.time_versions("ramp_up", _WARMUP_COUNT, ramp_seconds)
         fleet_tasks.append(tasks.create_task(meters[0].sample_utilization()))
         before = await follower.time_versions("before", round_count)
+        storm = await create_storm()
+        meters.append(LoadMeter(storm.get_process_ids))
         storm_tasks = [
             tasks.create_task(item) for item in (storm.run(), meters[1].sample_utilization())
         ]
@@ -132,6 +131,10 @@ def run_benchmark(
     ] = DEFAULT_LOAD_PROCESS_COUNT,
     preset: Preset = "large",
     use_cdn: CdnOption = False,
+    selector_count: Annotated[int, typer.Option(min=0)] = DEFAULT_AGGREGATOR_COUNT,
+    has_stored_state: Annotated[
+        bool, typer.Option("--stored-state", help="The storm's phones have kept the job's slots.")
+    ] = False,
     job_settings: JobOption = "",
     scenario_settings: ScenarioOption = "",
 ) -> None:
@@ -144,13 +147,22 @@ def run_benchmark(
 
     async def measure_job(cluster):
         target = Target(cluster.device_urls, _JOB_ID, cluster.device_key, cluster.ca_file)
+
+        async def create_storm():
+            slots = await read_stored_slots(cluster, _JOB_ID) if has_stored_state else None
+            arriving = structs.replace(
+                scenario, ramp_up_seconds=arrival_seconds * scenario.time_scale
+            )
+            return create_fleet(arriving, replace(target, stored_slots=slots), process_count, 1)
+
         async with HttpTransport(cluster.ca_file) as transport:
             operator = create_operator(cluster, transport)
             await operator.create_job(_JOB_ID, config, model)
             follower = VersionFollower(operator, timeout_seconds)
             summary = await measure_storm(
                 follower,
-                *create_fleets(scenario, target, process_count, arrival_seconds),
+                create_fleet(scenario, target, process_count, 0),
+                create_storm,
                 scenario.ramp_up_seconds / scenario.time_scale,
                 arrival_seconds + stay_seconds,
                 round_count,
@@ -159,7 +171,9 @@ def run_benchmark(
             is_verified = await verify_history(operator, _JOB_ID, follower.version)
         return summary | {"verified": is_verified}
 
-    with start_cluster(aggregator_count, use_tls=True, use_cdn=use_cdn) as cluster:
+    with start_cluster(
+        aggregator_count, use_tls=True, use_cdn=use_cdn, selector_count=selector_count
+    ) as cluster:
         summary = asyncio.run(measure_job(cluster))
     report_summary(summary)
 
