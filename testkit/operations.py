@@ -2,8 +2,7 @@
 
 import contextlib
 
-import aiohttp
-
+from rookfl.node.sessions import create_session
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
@@ -28,7 +27,7 @@ async def delete_job(job):
 @contextlib.asynccontextmanager
 async def connect_store(cluster, prefix=None):
     config = cluster.read_node_config(cluster.coordinator_names[0])
-    async with aiohttp.ClientSession() as session:
+    async with create_session(config.peer_tls) as session:
         yield EtcdStore(session, config.etcd_endpoints, prefix or config.etcd_prefix, 60)
 
 

@@ -137,7 +137,7 @@ def test_production_rounds_are_verified_and_exceed_their_floor(run_benchmark):
     scenario = "available_count=60\nramp_up_seconds=1\ntime_scale=10"
     settings = f"--job 'cohort_size=12\nquorum=2' --scenario '{scenario}'"
     sizes = "--rounds 2 --preset small --aggregator-count 2 --process-count 1"
-    _, summary = run_benchmark("production", f"{settings} {sizes} --no-slow-node")
+    _, summary = run_benchmark("production", f"{settings} {sizes} --no-slow-node --stored-state")
 
     assert 0 < summary["floor_cpu_seconds"] < summary["server_cpu_seconds"]
     assert summary["connections_per_invitation"] > 0
