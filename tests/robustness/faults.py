@@ -162,6 +162,7 @@ class FaultInjector:
         if any("job_leader" in action.targets for action in fault.actions):
 
             def find_job_leader() -> bool:
+                time.sleep(0.5)
                 leaders["job_leader"] = cluster.find_job_leader()
                 return leaders["job_leader"] is not None
 

@@ -75,11 +75,11 @@ class JobTerms:
 
     def _observe_snapshot(self, snapshot: Snapshot) -> None:
         nodes = snapshot.live_nodes, snapshot.get_ready_nodes(), snapshot.format_version
-        membership = snapshot.leader, snapshot.set_aside_instances, *nodes
+        may_lead = not find_unupgraded_coordinator(snapshot)
+        membership = may_lead, snapshot.leader, snapshot.set_aside_instances, *nodes
         job_ids = snapshot.changed_job_ids
         if membership != self._membership:
             self._membership, job_ids = membership, sorted({*snapshot.jobs, *self._terms})
-        may_lead = bool(job_ids) and not find_unupgraded_coordinator(snapshot)
         for job_id in job_ids:
             self._update_term(snapshot, job_id, may_lead)
         for node in snapshot.live_nodes.values():

@@ -21,10 +21,7 @@ from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import format_endorsement_key, format_head_key
 from rookfl.storage.state.view import ClusterView
-from rookfl.system.notifications import wait_for_event
 from rookfl.system.tasks import start_task
-
-_SEAL_POLL_SECONDS = 0.02
 
 
 class RoundUnmasker:
@@ -86,10 +83,7 @@ class RoundUnmasker:
                 raise UnavailableError(f"round {round_id} of job {job_id!r} has ended")
             if job.active_round.phase is Phase.SEALED:
                 break
-            await wait_for_event(view.events.changed, _SEAL_POLL_SECONDS)
-            is_leader = snapshot.get_job_assignment(job_id).is_led_by(view.node)
-            if view.snapshot is snapshot and not is_leader:
-                view.request_read()
+            await view.events.changed.wait()
         sealed_heads = select_summed_heads(snapshot.shard_heads[job_id])
         if [head.digest for head in sealed_heads] != [head.digest for head in heads]:
             raise UnavailableError(f"round {round_id} was sealed with other checkpoints")

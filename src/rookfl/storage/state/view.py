@@ -112,7 +112,7 @@ class ClusterView:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._replica.follow_changes(self._adopt_events, self.request_read))
+            tasks.create_task(self._replica.follow_changes(self._adopt_events, self._schedule_read))
             while True:
                 self._read_requested.clear()
                 try:
@@ -179,7 +179,7 @@ class ClusterView:
             await self.events.changed.wait()
         return self.snapshot
 
-    def _schedule_read(self, is_deferrable: bool) -> None:
+    def _schedule_read(self, is_deferrable: bool = False) -> None:
         due_at = self._started_at + _MIN_DEVICE_READ_INTERVAL_SECONDS
         if self._read_timer is not None:
             if is_deferrable or self._read_due_at <= due_at:

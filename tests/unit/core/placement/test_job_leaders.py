@@ -1,0 +1,35 @@
+"""The placement of the jobs' leaders."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from rookfl.core.placement.job_leaders import LedJob, plan_moves
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_moves_empty_the_other_coordinators_and_end_in_a_balance(seed):
+    rng, candidates = random.Random(seed), ["b", "c", "d"]
+    jobs = [
+        LedJob(str(index), rng.choice([*"aaab", "dead", "slow"]), rng.choice([0, 1.2, 3]), False)
+        for index in range(rng.randint(1, 30))
+    ]
+    forced = plan_moves(jobs, "a", candidates, {"dead"})
+    assert forced.keys() == {job.job_id for job in jobs if job.leader == "dead"}
+
+    move_counts = Counter()
+    for _ in range(200):
+        jobs = [job._replace(is_movable=rng.random() < 0.2) for job in jobs]
+        moves = plan_moves(jobs, "a", candidates, {"dead"})
+        move_counts.update(moves.keys())
+        jobs = [job._replace(leader=moves.get(job.job_id, job.leader)) for job in jobs]
+    assert {job.leader for job in jobs} <= {"a", *candidates}
+    assert {job.leader for job in jobs if not job.load} <= {"a"}
+    loads = [sum(job.load for job in jobs if job.leader == name) for name in ("a", *candidates)]
+    assert max(loads) - min(loads) <= 1.5 * 3
+    assert max(move_counts.values(), default=0) <= 2
+
+
+def test_only_job_stays_with_the_cluster_leader():
+    assert plan_moves([LedJob("job", "a", 3.0, True)], "a", ["b", "c"], ()) == {}
