@@ -60,7 +60,10 @@ class DeviceRedirector:
         """
         view, previous = self._view, (False, False)
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            # Only a cluster on several hosts measures its health.
+            await (
+                asyncio.sleep(_POLL_SECONDS) if view.status.health else view.events.changed.wait()
+            )
             health = view.status.health
             current = bool(health and health.impairment == SLOW), self._is_set_aside
             if any(now and not before for now, before in zip(current, previous, strict=True)):

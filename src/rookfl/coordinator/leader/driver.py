@@ -240,4 +240,7 @@ class JobDriver:
     async def _collect_reports(self, snapshot: Snapshot, job: Job) -> float:
         await self._cohorts.collect_reports(job)
         await self._departures.cancel_departed_cohorts(job)
+        if job.active_round and job.active_round.phase is Phase.OPEN:
+            # These are most of a leader's requests, and an opening collects what it lacks itself.
+            await asyncio.sleep(self._view.poll_seconds)
         return math.inf
