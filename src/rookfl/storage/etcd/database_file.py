@@ -32,7 +32,7 @@ _PAGE_SIZES = 2**12, 2**14, 2**16
 # A deletion's revision has one more byte.
 _REVISION_SIZE = 17
 _REVISION_PATTERN = re.compile(rb"\0.{7}_\0.{7}t?", re.DOTALL)
-_KEY_FIELD, _CREATE_REVISION_FIELD, _MOD_REVISION_FIELD, _VALUE_FIELD = 1, 2, 3, 5
+_KEY_FIELD, _CREATE_REVISION_FIELD, _MOD_REVISION_FIELD, _VERSION_FIELD, _VALUE_FIELD = range(1, 6)
 _VARINT_TYPE, _BYTES_TYPE = 0, 2
 
 
@@ -43,6 +43,7 @@ class KeyRevision(NamedTuple):
     value: bytes
     # As encoded. It is equal in all revisions of a key since its last deletion.
     create_revision: bytes
+    version: int
 
 
 class DatabaseFile(MetadataStore):
@@ -60,6 +61,7 @@ class DatabaseFile(MetadataStore):
             try:
                 fields = _decode_fields(content)
                 key = fields[_KEY_FIELD]
+                version, _ = _decode_varint(fields.get(_VERSION_FIELD, b"\0"), 0)
             except (LookupError, ValueError):
                 self.is_damaged = True
                 continue
@@ -68,10 +70,12 @@ class DatabaseFile(MetadataStore):
             else:
                 value, number = fields.get(_VALUE_FIELD, b""), int.from_bytes(revision[:8], "big")
                 creation = fields.get(_CREATE_REVISION_FIELD, b"")
-                item = KeyRevision(number, self._decode_key(key), value, creation)
+                item = KeyRevision(number, self._decode_key(key), value, creation, version)
                 self._histories.setdefault(key, []).append(item)
         latest = (history[-1] for history in self._histories.values())
-        self._entries = sorted(Entry(i.key, i.value, i.revision) for i in latest if i.key)
+        self._entries = sorted(
+            Entry(i.key, i.value, i.revision, i.version) for i in latest if i.key
+        )
         self._revision = max((entry.revision for entry in self._entries), default=0)
 
     async def run_transaction(self, transaction: Transaction) -> Reply:
