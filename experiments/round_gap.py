@@ -21,6 +21,7 @@ from datetime import datetime
 from pathlib import Path
 
 import typer
+from msgspec import structs
 
 from rookfl.client.http.transport import HttpTransport
 from rookfl.cluster.local import LOG_FILE, LocalCluster
@@ -107,6 +108,8 @@ async def run_job(cluster, cohort_size, version_count, hidden_size):
         selection_window_seconds=1,
     )
     scenario = Scenario(available_count=8 * cohort_size, ramp_up_seconds=1, time_scale=4)
+    if hidden_size != PRESET_SIZES["large"][1]:
+        scenario = structs.replace(scenario, deltas="synthetic")
     PRESET_SIZES["large"] = PRESET_SIZES["large"][0], hidden_size
     model = create_model("large", 1)
     target = Target(cluster.device_urls, JOB_ID, cluster.device_key, cluster.ca_file)
