@@ -12,12 +12,12 @@ from collections.abc import Callable
 # The parameters of mallopt(3).
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_M_MMAP_MAX = -4
 _M_ARENA_MAX = -8
 # From this size NumPy asks for huge pages, which make a new mapping cheap.
 _MIN_MAPPED_SIZE = 4 * 2**20
-# The highest threshold that glibc accepts, and about what the derivation of an 8 MB model frees.
-_MAX_HEAP_BLOCK_SIZE = 32 * 2**20
-_MAX_RETAINED_SIZE = 256 * 2**20
+# About what the derivation of a 32 MB model frees.
+_MAX_RETAINED_SIZE = 2**30
 # Freed blocks of each small size that a thread keeps. The default is 7.
 _CACHE_TUNABLE, _CACHED_BLOCK_COUNT = "glibc.malloc.tcache_count", 20_000
 # The entry of getauxval(3) that is set if the executable has capabilities or is setuid.
@@ -66,7 +66,7 @@ def retain_freed_memory() -> None:
     if platform.libc_ver()[0] == "glibc":
         library = ctypes.CDLL(None)
         library.mallopt(_M_ARENA_MAX, 1)
-        library.mallopt(_M_MMAP_THRESHOLD, _MAX_HEAP_BLOCK_SIZE)
+        library.mallopt(_M_MMAP_MAX, 0)
         library.mallopt(_M_TRIM_THRESHOLD, _MAX_RETAINED_SIZE)
 
 
