@@ -95,14 +95,17 @@ def test_uncommitted_updates_count_if_the_quorum_survives_the_loss_of_a_domain(
     run_fleet(check_fleet)
 
 
-def test_cohorts_that_have_left_are_replaced_while_a_round_is_open(monkeypatch):
+@pytest.mark.parametrize("finisher_count", [FINISHER_COUNT, FINISHER_COUNT // 4])
+def test_cohorts_that_have_left_are_replaced_while_a_round_is_open(monkeypatch, finisher_count):
     device_count = 10 * COHORT_SIZE
 
     async def check_fleet(fleet):
         hosts = fleet.environment.get_hosts("aggregator")
         fleet.choose_url = lambda index: hosts[index % len(hosts)].name
         await fleet.wait_for_rounds(3)
-        job = await fleet.wait_until(lambda job: job.active_round and len(job.invited_rounds) == 3)
+        fleet.get_finisher_count = lambda key: finisher_count if key == 5 else FINISHER_COUNT
+        await fleet.wait_until(lambda job: job.active_round and job.active_round.round_id == 5)
+        job = await fleet.wait_until(lambda job: len(job.invited_rounds) == 3)
         await asyncio.sleep(1)
         invited_ids = {round_.round_id for round_ in job.invited_rounds}
         for index in range(device_count):
@@ -114,7 +117,9 @@ def test_cohorts_that_have_left_are_replaced_while_a_round_is_open(monkeypatch):
 
         job = await fleet.wait_until(lambda job: job.latest.round_id > max(invited_ids))
         assert asyncio.get_running_loop().time() - left_at < 20
-        assert {round_.phase for round_ in job.ended_rounds} == {Phase.PUBLISHED}
+        abandoned = [round_ for round_ in job.ended_rounds if round_.phase is Phase.ABANDONED]
+        assert [round_.round_id for round_ in abandoned] == [5] * (finisher_count < QUORUM)
+        assert max(list_open_seconds(job.ended_rounds)) < 2 * BUDGET_SECONDS
 
     monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 20)
     run_fleet(check_fleet, device_count=device_count)

@@ -9,7 +9,7 @@ from msgspec import structs
 
 from rookfl.coordinator.leader.budgets import ArrivalCollector
 from rookfl.core.records.budgets import OpenRoundStatus, RoundArrivals
-from rookfl.core.records.rounds import Round
+from rookfl.core.records.rounds import Progress, Round
 from rookfl.core.rounds import leases
 from rookfl.core.rounds.arrival_history import (
     CompletionRates,
@@ -101,6 +101,11 @@ class BudgetMonitor:
             return True
         update_count -= max(added_counts.values(), default=0)
         progress = structs.replace(progress, update_count=update_count)
+        has_departure = self._collector.departure_round_id == active.round_id
+        if has_departure and leases.is_lost_to_departure(job.config, added.update_count):
+            # The round ends when it would have closed with its quorums.
+            total_weight = active.budget.weight_quorum or 0
+            progress = Progress(job.config.quorum, total_weight=total_weight)
         arrivals = self._collector.get_round(active.round_id)
         groups, rates = arrivals.groups if arrivals else [], self._get_usual_rates(job, active)
         return is_close_due(*state, progress, groups, age_seconds, disturbance, rates)

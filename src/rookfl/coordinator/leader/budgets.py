@@ -40,6 +40,8 @@ class ArrivalCollector:
         job_id: str,
     ) -> None:
         self.has_collected = False
+        # The last round that was open when invited cohorts left.
+        self.departure_round_id = 0
         self._view = view
         self._transport = transport
         self._task_group = task_group

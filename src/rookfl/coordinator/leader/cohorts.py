@@ -105,11 +105,13 @@ class TrackedCohort:
         )
         self.max_active_count = min(len(self.strata), max(self.max_active_count, self.active_count))
 
-    def estimate_prefetch_seconds(self, config: JobConfig) -> float:
+    def estimate_prefetch_seconds(self, config: JobConfig, late_share: float = 0.0) -> float:
         distorted = self._find_distorted_members()
         reports = [status.report for key, status in self._statuses.items() if key not in distorted]
         speeds = [report.download_bytes_per_second for report in reports if report]
-        return pipeline.estimate_prefetch_seconds(config, speeds, len(reports), self.prefetch_size)
+        return pipeline.estimate_prefetch_seconds(
+            config, speeds, len(reports), self.prefetch_size, late_share
+        )
 
     def list_members(self) -> list[Member]:
         """Return the members in the cohort's order."""

@@ -157,7 +157,10 @@ class RoundOpener:
             return True
         waited_seconds = self._view.clock.get_time() - invited.phase_started_at
         is_settled = asyncio.get_running_loop().time() >= cohort.present_since + _SETTLING_SECONDS
-        return is_settled and waited_seconds >= cohort.estimate_prefetch_seconds(job.config)
+        seconds = cohort.estimate_prefetch_seconds(
+            job.config, pipeline.get_late_share(job, invited)
+        )
+        return is_settled and waited_seconds >= seconds
 
     async def _cancel_absent_cohorts(self, snapshot: Snapshot, job: Job) -> None:
         """A round whose devices have left would fail, but only at its deadline."""

@@ -37,8 +37,10 @@ from rookfl.core.rounds.pipeline import estimate_prefetch_seconds
 
 # For all devices, and for one stratum.
 _REPORT_COVERAGES = Coverage(0.98), Coverage(0.9, base_level=0.75)
-# A quorum of minimal updates should have this many examples.
-_QUORUM_EXAMPLE_COUNT = 12_000
+# Below this quorum, the budget holds more examples than a minimal update has, up to the maximum
+# (journal/small-languages.md).
+_LARGE_QUORUM = 3000
+_MAX_COVERED_EXAMPLE_COUNT = 40
 # Otherwise small transfers would leave most devices with one small step.
 _MAJORITY_COVERAGE = Coverage(0.5)
 # Pauses of devices and servers are not small beside a shorter budget.
@@ -155,7 +157,8 @@ def _fit_reports(
     sampled_seconds: list[float] = []
     needed_seconds: list[float] = []
     row_fractions = choose_row_fractions(config, 0.0)
-    min_count = max(MIN_EXAMPLE_COUNT, _QUORUM_EXAMPLE_COUNT / config.quorum)
+    ratio = max(1.0, _LARGE_QUORUM / config.quorum)
+    min_count = min(MIN_EXAMPLE_COUNT * ratio * ratio, _MAX_COVERED_EXAMPLE_COUNT)
     majority_count = get_majority_ratio(parent_index) * min_count
     speeds = [member.report.download_bytes_per_second for member in members if member.report]
     lead_seconds = estimate_prefetch_seconds(config, speeds, len(speeds), prefetch_size)

@@ -15,6 +15,8 @@ from rookfl.core.records.rounds import Progress
 # A lease ends at this multiple of the round's age at which the device was expected or last active.
 # A device that is late sends a status request whenever its time has doubled (docs/protocol.md).
 LEASE_FACTOR = 3
+# Late devices may still complete a round that has more of its quorum when the fleet has left.
+_MAX_DEPARTED_QUORUM_SHARE = 0.9
 
 
 def get_min_wait_seconds(
@@ -39,3 +41,8 @@ def is_quorum_unreachable(
     lacks_weight = progress.total_weight < (budget.weight_quorum or 0)
     lacks_updates = progress.update_count + working_count < config.quorum
     return lacks_updates or (lacks_weight and not working_count)
+
+
+def is_lost_to_departure(config: JobConfig, update_count: int) -> bool:
+    """After invited cohorts have left, a round's silent devices are taken to have left too."""
+    return update_count < _MAX_DEPARTED_QUORUM_SHARE * config.quorum

@@ -19,6 +19,9 @@ from rookfl.core.weighting.weight_limit import (
     raise_cap,
 )
 
+# In a smaller round, a higher cap adds more noise than it removes bias.
+_MIN_RAISED_CAP_QUORUM = 1000
+
 
 def add_weights(
     config: JobConfig, state: LearningState, plan: RoundPlan, cell_counts: Mapping[Cell, int]
@@ -35,6 +38,7 @@ def add_weights(
     floor, cap = find_weight_range(weights, counts, config.quorum, is_short)
     # Only a large plain job has updates that are predictable enough, and weights that it can see.
     can_raise_cap = direction_classes.has_direction_classes(config) and not is_short
+    can_raise_cap &= config.quorum >= _MIN_RAISED_CAP_QUORUM
     missing = (state.groups or GroupStatistics()).missing
     expected_counts = counts / completion.predict_represented_counts(missing, rows)
     max_weight = None

@@ -41,7 +41,7 @@ def test_small_direction_class_of_heavy_writers_nears_the_weight_limit():
     assert fleet.verify_manifest(fleet.manifest).is_rederived
 
 
-@pytest.mark.parametrize(("quorum", "expected_ratio"), [(3000, 19.4), (249, 12)])
+@pytest.mark.parametrize(("quorum", "expected_ratio"), [(3000, 19.4), (999, 12)])
 def test_small_stratum_of_heavy_writers_counts_as_its_text_up_to_the_limit(quorum, expected_ratio):
     groups = Group(5520), Group(480, stratum="en/1", example_count=1024)
     shares = Fleet(*groups, quorum=quorum).run_rounds()

@@ -52,7 +52,7 @@ def publish_updates(update_counts):
 
 def test_weight_quorum_allows_weights_that_the_lightest_updates_would_not():
     assert get_weight_ratio(create_plan()) > 20
-    small = create_plan(structs.replace(CONFIG, quorum=249))
+    small = create_plan(structs.replace(CONFIG, quorum=999))
     assert get_weight_ratio(small) == pytest.approx(12, rel=0.01)
 
 
@@ -60,7 +60,7 @@ def test_weight_quorum_allows_weights_that_the_lightest_updates_would_not():
     "changes",
     [
         {"population_shares": {"locale": {"en": 0.6, "de": 0.4}}},
-        {"quorum": 249},
+        {"quorum": 999},
         {"privacy": PrivacyConfig(5, 1e-8), "optimizer": WhitenedConfig(fine_tune=True)},
     ],
     ids=["low_weights", "small", "private"],
