@@ -11,7 +11,7 @@ import statistics
 from collections import Counter, defaultdict
 
 from rookfl.core.records.manifest import GroupStatistics, RoundPlan
-from testkit.reference.weights import compute_represented_count
+from testkit.reference.weights import compute_represented_count, select_used_statistics
 
 _UNIT_FACTOR = 1024
 _MIN_SECURE_FACTOR, MAX_SECURE_FACTOR = 256, 4096
@@ -57,10 +57,10 @@ def compute_secure_factors(plan: RoundPlan, parent_groups: GroupStatistics) -> d
     A factor replaces a cell's correction weight by the number of devices that an update represents.
     If the factors span more than 16, their range is as near to the median device's as possible.
     """
-    ratios, device_ratios = {}, []
+    ratios, device_ratios, groups = {}, [], select_used_statistics(plan, parent_groups)
     for name, stratum in plan.strata.items():
         for device_class, item in stratum.classes.items():
-            count = compute_represented_count(parent_groups, name, device_class)
+            count = compute_represented_count(groups, name, device_class)
             ratios[name, device_class] = count / item.correction_weight
             device_ratios += [ratios[name, device_class]] * item.invited_count
     limit = max(4 * statistics.median(device_ratios), 16 * min(device_ratios))

@@ -6,9 +6,12 @@ expected total per level, such as `upload=3`. A level's factor is their ratio, a
 both for `missing` and 50 otherwise. The level with an empty name has the overall odds.
 From format 5 on, `missing` also has pairs of levels, such as `&=locale=de/upload=3`.
 From format 6 on, it has the class of the interruption rate, the eighth hexadecimal digit.
+A plan in which no device has that digit ignores the feature.
 """
 
 import math
+
+from msgspec import structs
 
 from rookfl.core.records.manifest import GroupStatistics, Manifest, RoundPlan, UpdateEntry
 
@@ -34,11 +37,12 @@ def check_weights(manifest: Manifest, parent_groups: GroupStatistics) -> list[st
     planned = [item.correction_weight for s in strata.values() for item in s.classes.values()]
     min_weight, max_weight = min(planned), max(planned)
     max_text_ratio = 4 if manifest.config.format_version == 4 else 8
+    groups = select_used_statistics(manifest.plan, parent_groups)
     for name, stratum in strata.items():
         # One scale must give all weights, up to their rounding. The extreme ones may be limited.
         low, high = 0.0, math.inf
         for device_class, item in stratum.classes.items():
-            relative = _compute_relative_weight(parent_groups, name, device_class, max_text_ratio)
+            relative = _compute_relative_weight(groups, name, device_class, max_text_ratio)
             if item.correction_weight > min_weight:
                 low = max(low, (item.correction_weight - 2) / relative)
             if item.correction_weight < max_weight:
@@ -55,6 +59,13 @@ def compute_class_weight(plan: RoundPlan, entry: UpdateEntry) -> int:
         return weight
     factor = plan.directions.factors[entry.stratum][entry.direction_class]
     return min(math.ceil(weight * factor / 256), plan.directions.max_correction_weight)
+
+
+def select_used_statistics(plan: RoundPlan, groups: GroupStatistics) -> GroupStatistics:
+    if any(key >> 28 for stratum in plan.strata.values() for key in stratum.classes):
+        return groups
+    missing = {key: item for key, item in groups.missing.items() if key != "interruptions=0"}
+    return structs.replace(groups, missing=missing)
 
 
 def compute_represented_count(groups: GroupStatistics, stratum: str, device_class: int) -> float:
