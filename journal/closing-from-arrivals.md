@@ -47,6 +47,7 @@ A silent dropout and a slow device look alike, and a round that is abandoned whi
 - After a failover the leases are incomplete, and the round waits for its deadline as before.
 
 The first design doubled the wait after each abandoned attempt instead. When a fleet left, three hopeless rounds then took 100 s.
+A factor of 2 with a margin of 2 s failed an existing test, in which a silent fleet is 10 s late once.
 Extra invitations into an open round were not built, because a cohort is fixed before its first ticket.
 
 In the state-machine tests, with a budget of 4.6 s and a deadline of 60 s, a missed quorum costs 14 s. A device that works for 55 s is counted in each of three ways.
@@ -57,3 +58,8 @@ While any round is live, the leader cancels an invited cohort that has stayed fo
 A member that is prefetching has a lease of 3 times its reported time. Nothing is cancelled while an aggregator that had members is silent, because those return.
 A replacement is exempt until a round has opened. Otherwise a fleet with a lastingly low completion rate would never have the failed attempt that enlarges its cohort.
 The earlier rule remains for the cases that this one leaves out.
+
+Such a cancellation is also evidence about the open round. If that has under 90% of its quorum, it ends when it would have closed with one, without waiting for leases.
+
+**The evidence can be missing.** In two runs of `benchmarks.storm` with 600 invited on four saturated cores, the next version came 53 s after the departure. In the one that was examined, no later cohort had been invited yet,
+so the open round, with 122 updates, waited for three budgets of 12 s and more. The next cohort was ready by then. A full-size job has a budget of 4 to 7 s and up to three invited cohorts, and was not measured.

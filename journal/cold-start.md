@@ -25,6 +25,8 @@ the previous publication, and 12 of them within 0.3 s. Those rounds took 13 to 1
 
 ## Opening before the slow phones are ready: rejected
 
+It was [built later](shorter-rounds.md#the-first-two-rounds), once late phones no longer lengthened other rounds.
+
 Three quarters of a cohort have the model after 9 s, and version 1 learns almost nothing. So I expected
 to gain 10 s by leaving the slow phones behind in the first rounds.
 `python -m experiments.first_openings SEED 0.75 0.8 0.9` opens rounds 1 to 3 at those quantiles.

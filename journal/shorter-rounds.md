@@ -5,7 +5,7 @@
 The main job's budget was 6.6 s, although its slowest phones' minimal update needs 4.2 s. The rest came from the rule that gives the median phone its full work.
 From version 30 a round then took 19 s instead of 7.6, and 28 s instead of 7 on heavy-tailed links, often before the target.
 
-All figures are from complete in-process rounds on the virtual clock, with 1 s between rounds, and validation users.
+`python -m experiments.round_length` repeats these runs, and has most of the rules as arms. They are complete in-process rounds on the virtual clock, with 1 s between rounds, and validation users.
 A cell has the rounds and seconds until the mean of three versions reaches the target, interpolated. Under two rounds is noise. The optimizer is that of 219e93de.
 `heavy` has text with a sigma of 1.4, links from 0.5 Mbit/s and another language.
 
@@ -28,6 +28,34 @@ A cell has the rounds and seconds until the mean of three versions reaches the t
 - **The limit must end.** With 4 throughout, `heavy` stayed at 56.0 with a lowest dialect of 46.6, against 57.2 and 52.3. It now ends when the budget begins to grow, or at version 30.
 - **Dropping the median's rule entirely is wrong for real text.** The LSTM reached 14.5 in 98 s instead of 144, and then stalled: it needed twice the rounds, and so twice the bytes and invitations, for no gain.
   So the median phone has 16 examples at first, and twice as many every 6 versions from version 12. Starting at version 6 gave the LSTM 20.2 rounds and 160 s. The ramp costs `default` about 12 s, and saves it a tenth of its bytes.
+- **The 30th percentile instead of the median** gave 169 and 178 s, 150 s on the LSTM and 209 s instead of 223 on the transformer. It cost 7% to 12% more bytes and invitations, so it was not kept.
+
+| As built, against before | Seconds | Phone GB |
+|---|---|---|
+| `default`, two seeds | 184 against 222 | 292 against 291 |
+| `heavy` | 269 against 309 | 354 against 350 |
+| Real-text LSTM | 159 against 193 | **239 against 189** |
+| Real-text transformer, to 15.0 | 223 against 278 | **306 against 278** |
+
+## The floor of a short round
+
+A phone at 1 Mbit/s needs 2.6 s for its difference, 0.4 s of round trips, 0.8 s for 4 examples and 0.5 s for its rows. Nearly a tenth of the invited phones are that slow, so a lower coverage gains only 0.3 s.
+A coarser grid is the remaining lever. In a prototype, spacing 4 saved 8 s by round 20 and cost 0.8 points there, which is more. A coarser grid for the slowest phones alone was not built.
+
+## The first two rounds
+
+Nothing hides the first cohorts' prefetch, and the second cohort's file is the larger one. [Opening early](cold-start.md#opening-before-the-slow-phones-are-ready-rejected) had failed because the late phones lengthened later rounds,
+which [they no longer do](closing-from-arrivals.md). A random model's first two rounds now leave half of their spare devices, by default a quarter of the cohort, to finish their prefetch in the open round.
+Those devices are still assigned, and count if they are in time.
+
+| `experiments.first_openings`' timeline, seed 1 | Waiting for 99% | For 75% |
+|---|---|---|
+| Prefetch before rounds 1 and 2, s | 7.9, 10.8 | 3.9, 5.3 |
+| Their updates | 3,539, 3,517 | 3,365, 3,367 |
+| Open seconds of rounds 3 to 9 | 4.2 | 4.2 |
+| Accuracy of versions 5 and 9 | 39.8, 46.6 | 40.1, 46.2 |
+
+The other tables do not include this gain, which was not timed on a full-size cluster.
 
 ## Other ways to lower the weights' variance
 
