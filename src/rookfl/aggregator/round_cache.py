@@ -48,6 +48,7 @@ class RoundCache:
         self._view = view
         self._load_model = load_model
         self._cohorts: dict[tuple[str, int], Members] = {}
+        self._protocols: dict[tuple[str, int], SumProtocol] = {}
         self._load_cohort = alru_cache(maxsize=None)(self._fetch_cohort)
         # By job ID. A deposed leader may have sent another plan than the one that is stored.
         self._staged_plans: dict[str, bytes] = {}
@@ -110,6 +111,8 @@ class RoundCache:
             content = await self._load_model(job_id, job.latest)
             arguments = job, round_id, planned, classes, content
             task, protocol = await asyncio.to_thread(_create_training, *arguments)
+        if self._find_live_round(job_id, round_id):
+            self._protocols[job_id, round_id] = protocol
         return RoundContext(job.config, job.latest, shards, task, protocol)
 
     def _find_live_round(self, job_id: str, round_id: int) -> Round | None:
@@ -129,6 +132,8 @@ class RoundCache:
         for round_ in before.live_rounds if before else ():
             if round_.round_id not in live_ids:
                 self._cohorts.pop((job_id, round_.round_id), None)
+                if protocol := self._protocols.pop((job_id, round_.round_id), None):
+                    protocol.release_memory()
                 self._load_cohort.cache_invalidate(job_id, round_.round_id)
                 self.load_round.cache_invalidate(job_id, round_.round_id)
 

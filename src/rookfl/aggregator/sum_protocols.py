@@ -40,6 +40,9 @@ class SumProtocol(ABC):
     max_body_size: int
     expected_body: str
 
+    def release_memory(self) -> None:  # noqa: B027
+        """Call once the round has ended. Requests can refer to this object much longer."""
+
     @abstractmethod
     def create_assignment(self, pseudonym: bytes, stratum: str) -> SecureAssignment | None:
         """Return the value of `Assignment.secure`."""
@@ -87,6 +90,9 @@ class PlainSum(SumProtocol):
         self.max_body_size, self.expected_body = task.max_body_size, task.expected_body
         self._task = task
         self._base_vector = base_vector
+
+    def release_memory(self) -> None:
+        self._base_vector = None
 
     def create_assignment(self, pseudonym: bytes, stratum: str) -> None:
         return None

@@ -204,9 +204,13 @@ class Shard:
         return ClosedShard(head, self._value_count)
 
     def stop(self) -> None:
-        self._is_stopped = True
-        for task in self._replications.values():
-            task.cancel()
+        """The tracebacks of cut uploads can refer to this shard until a full garbage collection."""
+        self._is_stopped, self._encoded, self._increments = True, None, {}
+        while self._replications:
+            self._replications.popitem()[1].cancel()
+        if self.is_loaded:
+            self._accumulator.release_sum()
+            self._log = UploadLog(None, 0)
         self.changed.notify()
 
     async def run(self) -> None:
@@ -358,6 +362,8 @@ class Shard:
         """Return the present sum, and a head with its counts and digest. Reuses the last result."""
         accumulator = self._accumulator
         async with self._encoding_lock:
+            if self._is_stopped:
+                raise UnavailableError(f"shard {self.head.index} has stopped")
             if self._encoded and self._encoded[0] == accumulator.report_count:
                 return self._encoded[1:]
             report_count = accumulator.report_count

@@ -262,6 +262,10 @@ class Accumulator:
         self.scores[entry.pseudonym] = encode_scores(config, scores)
         self.entries[entry.pseudonym] = entry
 
+    def release_sum(self) -> None:
+        """Keep only the reports. Nothing may be added or encoded afterwards."""
+        self.total, self._base = np.zeros(0, np.int64), None
+
     def summarize_metrics(self, config: JobConfig, plan: RoundPlan) -> Evaluation:
         """Return the means of a closed training round."""
         return correct_metrics(config, plan, self.entries.values(), self.metric_sums)
