@@ -20,7 +20,7 @@ share of a full-size round. A phone made one TLS handshake and five small reques
 | Put the whole loop to sleep for 5 or 10 ms | 1.59, 1.57 against 1.83, one run at another load | Each hop of a commit or a peer's request would wait too. |
 
 The scheduler changes to the timer when two events come within the interval and it has at least 128 sockets. It serves until both
-queues are empty, and only then pauses, so a saturated server never waits. An empty poll returns it to wake-ups. A few clients
+queues are empty, and only then pauses, so a saturated server never waits. Four empty polls in a row return it to wake-ups; with one, a lightly loaded selector had 6% of its samples in that change. A few clients
 that send one request after another, such as a test or a proxy's first connections, therefore see no delay.
 
 The cost is 5 ms on average for each step of a request, beside a phone's round trip of 80 ms. `Server-Timing` includes it.

@@ -27,6 +27,8 @@ _MAX_IDLE_ITERATION_COUNT = 8
 POLL_INTERVAL_SECONDS = 0.01
 # With fewer sockets, the next event probably waits for the reply to this one.
 MIN_POLLED_SOCKET_COUNT = 128
+# A change between polls and wake-ups costs as much as a few empty polls.
+_MAX_EMPTY_POLL_COUNT = 4
 
 
 class ReadyQueue:
@@ -100,18 +102,18 @@ class Scheduler:
         is_frequent = time.perf_counter() - self._started_at < POLL_INTERVAL_SECONDS
         if is_frequent and self._has_many_sockets():
             self._remove_readers()
-            self._poll_handle = self._loop.call_soon(self._poll_queues, False)
+            self._poll_handle = self._loop.call_soon(self._poll_queues, 0)
         else:
             self._dispatch_events()
 
-    def _poll_queues(self, has_paused: bool) -> None:
+    def _poll_queues(self, empty_count: int) -> None:
         if self._dispatch_events():
             return
-        if has_paused or not self._has_many_sockets():
+        if empty_count == _MAX_EMPTY_POLL_COUNT or not self._has_many_sockets():
             self._add_readers()
         else:
             delay = POLL_INTERVAL_SECONDS
-            self._poll_handle = self._loop.call_later(delay, self._poll_queues, True)
+            self._poll_handle = self._loop.call_later(delay, self._poll_queues, empty_count + 1)
 
     def _dispatch_events(self) -> bool:
         """Start a batch, and return whether any socket was ready."""
@@ -158,4 +160,4 @@ class Scheduler:
     def _finish_batch(self) -> None:
         self._is_serving = False
         if self._poll_handle and not self._is_closed:
-            self._poll_handle = self._loop.call_soon(self._poll_queues, False)
+            self._poll_handle = self._loop.call_soon(self._poll_queues, 0)
