@@ -113,6 +113,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [data-path](data-path.md): Data path: our own HTTP server on non-blocking sockets
 - [request-cost](request-cost.md): Request cost: one timer, no cycles, collections by time
 - [server-cpu](server-cpu.md): The cost of each connection, request and byte
+- [event-batching](event-batching.md): The device listener polls on a timer
 - [process-memory](process-memory.md): Process memory: return what a round no longer needs
 - [admission](admission.md): Admission: two ready queues, handshakes on threads, thinned slots
 - [upload-stalls](upload-stalls.md): The last uploads of a round stalled on idle links
@@ -151,6 +152,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [baseline](baseline.md): The baseline
 - [benchmarks](benchmarks.md): Benchmarks: what they compare against, and what they found
 - [retired-benchmarks](retired-benchmarks.md): Which benchmarks remain beside `production`
+- [load-benchmarks](load-benchmarks.md): What the load benchmarks measure
 - [accuracy-benchmark](accuracy-benchmark.md): The accuracy benchmark: a fair comparison, and each part's gain
 - [generality-benchmark](generality-benchmark.md): The generality benchmark
 - [production-path](production-path.md): The servers' cost with production traffic

@@ -38,3 +38,8 @@ departure. Now two simulations share one population, and one of them starts late
   every job is timed at the same numbers.
 - **Times** are the cluster's. The operator's own failover would add seconds to the region's loss.
 - Each language has its own entry job, so routing is not measured.
+
+## `first_contacts`
+
+Its phones have a fixed rate and do not retry, so a refusal cannot lower the offered load. They share one source address, as in `storm`.
+Only the earlier `storm` gave each phone its own, on which an aggregator's priority of handshakes depends. Selectors do not use that priority.

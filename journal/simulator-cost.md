@@ -55,3 +55,41 @@ Timing the body on the server was rejected without building: a late first read w
 A body that exceeds the initial receive window still waits for the server, so the repeated test stays.
 The errors' distribution was not measured again. With saturated aggregators, rounds stayed open for 5.7
 to 8.0 s.
+
+## Cheaper than the servers
+
+With held responses and slots the servers were to cost 36 CPU seconds per round, and the simulator cost more than the aggregators of
+d4def0b. The measurements below are of `benchmarks.production` with 600 invited on four cores of a machine at a load of 60 to 100.
+That inflates CPU time, so the simulator is compared with the aggregators of the same run.
+
+A simulator in Go or Rust was rejected without building. It would be a fourth client of a protocol that was changing, and the SDK
+would lose its only test at full size.
+
+| Change | Its share of the samples before | Afterwards |
+|---|---|---|
+| **The synthetic bodies' cache ignores the order of tensors.** A decoded model's order varies, so most rounds built and kept another 12 MB. | 21% | Not among the first 45 functions |
+| **No reference cycles,** and a collection each minute. Every phone's pool, link and round had been freed only by the collector. | 5 to 9% | No garbage in a run |
+| **A file is hashed once per process.** Each phone's bytes are still compared with the verified ones. | 3 to 4% | None |
+| **One edge-triggered epoll,** one timer per connection, records read in place, sleeps in ticks of 4 ms, glibc's block cache, and no weak references to generators | Together, in CPU ms for a handshake and five requests: 4.48, 4.23, 4.21 | 3.95, 3.87, 3.91 |
+
+The first and the last row, less the generators, took the simulator from 1.04 to 1.07 times the aggregators' time to 0.77 to 0.80.
+
+| Left out | Gain | Why |
+|---|---|---|
+| Sleep the whole loop for 15 ms | 10%: 3.14, 3.02 against 3.48, 3.40 | A phone's clock cannot omit the delay of a handshake or of an assignment, so every round would be longer. |
+| Add a response's half round trip to the next sleep | 4%: 3.28, 3.34 | The SDK times its budget on the monotonic clock, and would plan less work. |
+| Trust a certificate that was verified before | About 3%, by calculation | A phone would no longer do what a real one does. |
+| Offer no P-384 key share | Up to 0.3 of a handshake's 0.8 ms | The test machines' OpenSSL policy adds it, and the simulator keeps that policy. Their nginx costs a phone still more. |
+
+A quarter of what remains is the handshake, an eighth is records, and the rest is flat. **A phone's exchange still costs about twice what it
+costs the HTTP server,** because it wakes three times per request and verifies two signatures per handshake.
+
+### 1,000 processes
+
+A twentieth of `tests.robustness.stand_in` ran on the same four cores: 50 processes, 40,000 new phones and 300 invited. A process had
+32 MB of its own after five minutes, so 1,000 need about 34 GB. They took 1.5 cores while the phones arrived, and 0.9 to 1.0 afterwards,
+with rounds of 15 s. **Twenty times that leaves too little of 32 cores during the arrival,** unless an idle machine is much faster. Each process wakes
+about 25 times a second with cold caches, so batching cannot help it. The full size was not run.
+
+The first of these runs reported P2 violations. The history had omitted each check-in without a round in its reply, and a held one can
+end without a reply although the server used its report. Those are now recorded, and the second run had no violation.
