@@ -5,10 +5,10 @@ import asyncio
 from rookfl.core.config import JobConfig
 from rookfl.core.quality.checks import replace_unreadable_version
 from rookfl.core.records.guard import Check, GuardState, Reference
+from tests.state_machine.invited_fleet import JOB_ID
+from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import create_job
 from tests.state_machine.steered_fleet import LeavingFleet
-from tests.state_machine.test_invited_rounds import JOB_ID
-from tests.state_machine.test_regressions import run_scenario
 
 COHORT_SIZE = 40
 

@@ -25,16 +25,14 @@ from rookfl.client.http.transport import TransportError
 from rookfl.client.prefetch import PrefetchState
 from rookfl.protocol.device import (
     Aborted,
-    Assignment,
     Missing,
-    ModelVersion,
     Pending,
     Receipt,
     Rejection,
     RetryWindow,
 )
 from rookfl.protocol.errors import ErrorReply
-from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
+from rookfl.tensors import decode_tensors
 from testkit.scripted_transport import (
     LOST,
     RECEIPT,
@@ -42,10 +40,14 @@ from testkit.scripted_transport import (
     TIMEOUT,
     ScriptedTransport,
 )
+from tests.unit.client.scripted_device import (
+    ASSIGNMENT,
+    MODEL,
+    MODEL_CONTENT,
+    create_client,
+    create_refusal,
+)
 
-MODEL_CONTENT = encode_tensors({"w": np.array([1, 2], np.float32)})
-MODEL = ModelVersion(5, compute_digest(MODEL_CONTENT), len(MODEL_CONTENT), "http://a/model")
-ASSIGNMENT = Assignment("job", 7, "ticket", MODEL, "http://a/update", 100, {}, RetryWindow(0, 0))
 MISSING = Missing(remaining_seconds=50)
 
 
@@ -75,15 +77,6 @@ def delays(monkeypatch):
     ):
         monkeypatch.setattr(f"rookfl.client.{module}.time", Clock)
     return recorded_delays
-
-
-def create_client(*replies, urls=("http://a", "http://b"), **options):
-    transport = ScriptedTransport(*replies)
-    return AsyncDeviceClient(urls, "job", "token", transport, **options), transport
-
-
-def create_refusal(code):
-    return ErrorReply(code, "message", retryable=False)
 
 
 def create_redirect(host):

@@ -9,7 +9,7 @@ from rookfl.client.results import Outcome
 from rookfl.protocol import device as wire
 from rookfl.protocol.errors import ErrorReply
 from rookfl.tensors import compute_digest
-from tests.unit.client.test_client_prefetch import (
+from tests.unit.client.prefetch_server import (
     ASSIGNMENT,
     CONTENTS,
     INVITATION,

@@ -11,7 +11,7 @@ from rookfl.client import RefusalError, RetryableError
 from rookfl.protocol.device import Receipt
 from testkit.scripted_transport import RECEIPT
 from tests.programs import require_program
-from tests.unit.client.test_client_device import (
+from tests.unit.client.scripted_device import (
     ASSIGNMENT,
     MODEL,
     MODEL_CONTENT,
