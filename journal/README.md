@@ -73,6 +73,7 @@ One entry per design decision. An entry names modules and figures as they were w
 ## Privacy and security
 
 - [differential-privacy](differential-privacy.md): Differential privacy: correlated noise, capped weights, one contribution per device, with [every run](differential-privacy-arms.tsv)
+- [holder-noise](holder-noise.md): The key holders add the noise and enforce the budget
 - [private-weights](private-weights.md): The weights of a private job
 - [private-step-sizes](private-step-sizes.md): Step sizes of private jobs
 - [privacy-floor](privacy-floor.md): A minimum quorum that the operator token cannot lower

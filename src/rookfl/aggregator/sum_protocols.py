@@ -20,7 +20,7 @@ from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.masking.endorsements import ListedUpdate
 from rookfl.core.outlier_verdicts import format_outlier
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierCause, OutlierEntry
-from rookfl.core.secure.slices import get_slice_index
+from rookfl.core.secure.slices import select_slice
 from rookfl.core.secure.sums import get_sum_length
 from rookfl.core.secure.tail import MAX_METRIC_FACTOR
 from rookfl.node.key_holders.client import KeyHolderClient
@@ -141,7 +141,8 @@ class MaskedSum(SumProtocol):
     def create_assignment(self, pseudonym: bytes, stratum: str) -> SecureAssignment:
         task, device_class = self._task, self._task.device_classes[pseudonym]
         correction = compute_weight(task.config, task.plan, stratum, 1, device_class=device_class)
-        slice_index = get_slice_index(pseudonym.hex(), self._descriptor.slice_count)
+        assert task.plan.secure
+        slice_index = select_slice(task.plan.secure, pseudonym.hex(), stratum)
         metric_factor = self._metric_factors.get((stratum, device_class), MAX_METRIC_FACTOR)
         return SecureAssignment(self._descriptor, slice_index, correction, metric_factor)
 

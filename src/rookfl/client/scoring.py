@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 
 from rookfl.client.training import (
     TrainingFunction,
@@ -14,6 +15,9 @@ from rookfl.client.training import (
     check_result,
     select_metrics,
 )
+from rookfl.client.results import UNSAFE_ASSIGNMENT, DeviceRefusalError
+from rookfl.core.masking.descriptor import MaskingError
+from rookfl.core.secure.scores import encode_score_words
 from rookfl.protocol.device import Assignment, Scores
 
 _logger = logging.getLogger(__name__)
@@ -46,5 +50,13 @@ def encode_scores(returned: Sequence[object], assignment: Assignment) -> Update 
     # An abort would hide that the device can use only one of the models.
     results = [result or TrainingResult({}, 1) for result in checked]
     scores = Scores([{**select_metrics(result.metrics, assignment)} for result in results])
+    if secure := assignment.secure:
+        try:
+            arguments = secure.descriptor, secure.correction, scores.metrics
+            words = encode_score_words(*arguments, np.random.default_rng())
+        except MaskingError as error:
+            raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error
+        # The example count would multiply the weight.
+        return Update(b"", 1, words=words)
     example_count = max(int(result.example_count) for result in results)
     return Update(msgspec.json.encode(scores), example_count)

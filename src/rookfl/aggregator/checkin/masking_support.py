@@ -1,8 +1,17 @@
-"""Refuses an app whose masked updates have the encoding of release 0.5.0."""
+"""What a secure job does with an app that lacks one of the masked encodings."""
+
+from msgspec import structs
 
 from rookfl.core.rounds.jobs import Job
-from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, CheckIn
+from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, MASKED_SCORES_ENCODING, CheckIn
 from rookfl.protocol.errors import ErrorCode, RefusalError
+
+
+def restrict_check_in(job: Job | None, request: CheckIn) -> CheckIn:
+    """An app that cannot mask its scores is not invited to a secure job's evaluation."""
+    if job and job.is_secure and MASKED_SCORES_ENCODING not in request.encodings:
+        return structs.replace(request, can_evaluate=False)
+    return request
 
 
 def check_masking_support(job: Job, request: CheckIn) -> None:

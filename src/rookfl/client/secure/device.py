@@ -14,7 +14,8 @@ from rookfl.core.devices.work_plan import find_changed_setting
 from rookfl.core.masking.descriptor import HOLDER_COUNT, MaskingError, PinnedKeys
 from rookfl.core.masking.endorsements import ListedUpdate
 from rookfl.core.secure.parameters import EncodingParameters, decode_parameters
-from rookfl.protocol.device import Assignment, SecureAssignment
+from rookfl.core.secure.scores import ScorePlan, decode_score_plan, hash_scored_model
+from rookfl.protocol.device import SCORES_UPDATE_ID, Assignment, SecureAssignment
 from rookfl.protocol.secure.reports import create_report
 from rookfl.system.durable_files import replace_file
 
@@ -49,7 +50,8 @@ class SecureDevice:
             return
         try:
             self._verify_descriptor(assignment, assignment.secure)
-            self._history.check_attempt(assignment.secure.descriptor)
+            if not assignment.evaluated_models:
+                self._history.check_attempt(assignment.secure.descriptor)
         except MaskingError as error:
             raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error
 
@@ -73,10 +75,12 @@ class SecureDevice:
         secure, words = assignment.secure, update.words
         if secure is None or words is None:
             raise DeviceRefusalError(UNSAFE_ASSIGNMENT, "the update has no words to mask")
-        listed = ListedUpdate(secrets.token_hex(16), secure.slice_index, words.weight)
+        update_id = SCORES_UPDATE_ID if assignment.evaluated_models else secrets.token_hex(16)
+        listed = ListedUpdate(update_id, secure.slice_index, words.weight)
         try:
             self._verify_descriptor(assignment, secure)
-            self._history.record_attempt(secure.descriptor)
+            if not assignment.evaluated_models:
+                self._history.record_attempt(secure.descriptor)
             content = create_report(
                 secure.descriptor, listed, words.body, words.tail, token, self._private_key
             )
@@ -87,24 +91,30 @@ class SecureDevice:
     def _verify_descriptor(self, assignment: Assignment, secure: SecureAssignment) -> None:
         attempt, model = secure.descriptor.attempt, assignment.model
         signed = attempt.job_id, attempt.round_id, attempt.base_version, attempt.base_digest
-        assigned = assignment.job_id, assignment.round_id, model.version, model.digest
-        if assignment.evaluated_models:
-            raise MaskingError("a job with secure aggregation has no evaluation rounds")
-        if secure.is_summed:
+        plan: EncodingParameters | ScorePlan
+        if digests := tuple(hash_scored_model(item.digest) for item in assignment.evaluated_models):
+            plan, digest, frozen_names = decode_score_plan(secure.descriptor), digests[0], set[str]()
+            if plan.subject_digests != digests:
+                raise MaskingError("evaluated_models differs from the descriptor's")
+        elif secure.is_summed:
             raise MaskingError("the device is in an earlier sum of the same model")
+        else:
+            plan = decode_parameters(secure.descriptor)
+            digest, frozen_names = model.digest, set(plan.frozen_tensors)
+        assigned = assignment.job_id, assignment.round_id, model.version, digest
         if signed != assigned:
             raise MaskingError("the descriptor's job, round or base differs from the assignment's")
         if secure.slice_index >= (count := secure.descriptor.slice_count):
             raise MaskingError(f"slice_index is {secure.slice_index}; slice_count is {count}")
         secure.descriptor.verify_keys(self._pinned_keys)
-        _check_settings(assignment, decode_parameters(secure.descriptor))
+        _check_settings(assignment, plan, frozen_names)
 
 
-def _check_settings(assignment: Assignment, plan: EncodingParameters) -> None:
+def _check_settings(assignment: Assignment, plan: EncodingParameters | ScorePlan, frozen_names: set[str]) -> None:
     """If the other devices were told to send zeros, the sum would be this device's values."""
     if (key := find_changed_setting(assignment.training, plan.training)) is not None:
         raise MaskingError(f"the training setting {key!r} differs from the descriptor's")
-    if set(assignment.frozen_tensors) != set(plan.frozen_tensors):
+    if set(assignment.frozen_tensors) != frozen_names:
         raise MaskingError("frozen_tensors differs from the descriptor's")
     ranges = plan.metric_ranges
     if (set(assignment.metrics), assignment.metric_ranges) != (set(ranges), ranges):

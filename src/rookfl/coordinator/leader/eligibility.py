@@ -30,7 +30,7 @@ class EligibilityFilter:
         candidates = {
             key: item for key, item in candidates.items() if key[-DEVICE_TAG_SIZE:] not in tags
         }
-        if (digest := job.latest.privacy_digest) is None:
+        if (digest := job.latest.privacy_digest) is None or job.is_privacy_state_erased:
             return candidates
         if digest != self._digest:
             blob_id = BlobId(job.job_id, job.latest.version, digest)

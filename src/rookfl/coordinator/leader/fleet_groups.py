@@ -14,7 +14,7 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_conditions, list_routed_jobs
 from rookfl.core.settings.targeting import TargetingConfig, compute_percentile
 from rookfl.node import routing
-from rookfl.protocol.device import CheckIn
+from rookfl.protocol.device import MASKED_SCORES_ENCODING, CheckIn
 from rookfl.storage.state.fleet_summaries import SampledCheckIn
 
 CheckIns = Mapping[int, SampledCheckIn]
@@ -61,8 +61,9 @@ def describe_fleet(
         if is_outside and not routed.is_secure and routing.is_same_experiment(job, routed):
             # No device of that arm evaluates, so only the job's own arm can represent it.
             routed = _find_job_in_arm(job, routed_jobs, device_id, request)
-        cause = None if request.can_evaluate else fleet_sample.OLD_APP_CAUSE
-        if routed.is_secure:
+        can_send = not job.is_secure or MASKED_SCORES_ENCODING in request.encodings
+        cause = None if request.can_evaluate and can_send else fleet_sample.OLD_APP_CAUSE
+        if routed.is_secure and routed.job_id != job.job_id:
             cause = fleet_sample.SECURE_JOB_CAUSE
         elif not routing.matches_conditions(routed, request):
             cause = fleet_sample.TARGETING_CAUSE

@@ -10,14 +10,14 @@ from typing import NamedTuple
 from async_lru import alru_cache
 from msgspec import UNSET, UnsetType
 
-from rookfl.core.masking.descriptor import Attempt, AttemptKey
+from rookfl.core.masking.descriptor import AttemptKey
 from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import HolderPolicy
-from rookfl.core.records.rounds import Round
+from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, PlannedRound
-from rookfl.core.rounds.secure_rounds import find_slice_shortage, plan_noise, select_attempt_keys
+from rookfl.core.rounds.secure_rounds import AttemptRequest, describe_attempt, find_slice_shortage, select_attempt_keys
 from rookfl.node.key_holders.client import AttemptKeys, AttemptLostError, KeyHolderClient
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_planned_round
@@ -78,8 +78,8 @@ class PlainSum(SumProtocol):
 
 
 class _KeyRequest(NamedTuple):
-    attempt: Attempt
-    quorum: int
+    arguments: AttemptRequest
+    is_evaluation: bool
     expires_at: float
     task: asyncio.Task[AttemptKeys]
 
@@ -108,16 +108,16 @@ class MaskedSum(SumProtocol):
         self._checked_round_id = 0
 
     def start_setup(self, job: Job, round_: Round) -> None:
-        attempt, request = job.create_attempt(round_.round_id), self._key_request
-        now, quorum = self._view.clock.get_time(), job.config.quorum
-        is_current = request and request[:2] == (attempt, quorum) and now < request.expires_at
-        if not is_current:
+        is_selecting = round_.phase is Phase.SELECTING
+        evaluation = job.next_evaluation if is_selecting else job.get_evaluation(round_)
+        arguments, request = describe_attempt(job, round_.round_id, evaluation), self._key_request
+        now = self._view.clock.get_time()
+        if not (request and request.arguments == arguments and now < request.expires_at):
             if request:
                 request.task.cancel()
-            digest = job.latest.tensor_digest or ""
-            noise = plan_noise(job)
-            task = start_task(self._key_holders.create_attempt_keys(attempt, quorum, digest, noise))
-            self._key_request = _KeyRequest(attempt, quorum, now + self._view.timeout_seconds, task)
+            task = start_task(self._key_holders.create_attempt_keys(*arguments))
+            expires_at = now + self._view.timeout_seconds
+            self._key_request = _KeyRequest(arguments, bool(evaluation), expires_at, task)
 
     async def finish_setup(self, job: Job) -> SumSetup:
         request, self._key_request = self._key_request, None
@@ -128,6 +128,9 @@ class MaskedSum(SumProtocol):
             keys, policy, listed_counts, noise = await request.task
         except UnavailableError as error:
             raise JobBlockedError(f"no secure round can open: {error.message}") from error
+        if request.is_evaluation:
+            # Devices keep no history of evaluations, and the task fits its slices to the policy.
+            return SumSetup(keys, policy, job.base_counts, noise)
         slice_count = settings.get_slice_count(job.config.quorum, job.is_private)
         minimum = max(policy.min_slice_update_count, policy.min_effective_size)
         if job.config.quorum < slice_count * minimum:

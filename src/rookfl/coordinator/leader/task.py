@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from rookfl.coordinator.leader.cohorts import TrackedCohort
+from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.manifest import Manifest, RoundPlan
 from rookfl.core.records.rounds import Round
@@ -33,6 +34,10 @@ class Task(ABC):
     @abstractmethod
     async def plan_round(self, job: Job, latest: Manifest, cohort: TrackedCohort) -> TaskPlan:
         """`latest` is the manifest of `job.latest`, which need not be published yet."""
+
+    def add_slices(self, job: Job, plan: RoundPlan, policy: HolderPolicy) -> RoundPlan:
+        """Complete the plan of a masked sum, once the key holders have stated their minimums."""
+        return plan
 
     @abstractmethod
     async def finalize_unsealed_round(self, snapshot: Snapshot, job: Job, active: Round) -> bool:

@@ -12,7 +12,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.masking.endorsements import ListedUpdate
 from rookfl.core.masking.policy import SliceTotals, sum_weights_by_slice
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
-from rookfl.core.secure.slices import get_slice_index
+from rookfl.core.secure.slices import select_slice
 from rookfl.core.secure.sums import split_tail_words
 from rookfl.tensors import IntVector
 from rookfl.tensors.keystream import Words
@@ -80,9 +80,8 @@ def sum_slice_weights(
 ) -> dict[int, SliceTotals] | UnsetType:
     if not plan.secure:
         return UNSET
-    count = plan.secure.slice_count
     return sum_weights_by_slice(
-        (get_slice_index(entry.pseudonym, count), entry.weight) for entry in entries
+        (select_slice(plan.secure, entry.pseudonym, entry.stratum), entry.weight) for entry in entries
     )
 
 

@@ -23,6 +23,8 @@ class SecurePlan(Struct, frozen=True):
     metric_factors: tuple[int, ...] | UnsetType = UNSET
     # The job corrects dropout, but no earlier round has measured it for `metric_factors`.
     lacks_dropout_history: bool | UnsetType = UNSET
+    # In an evaluation: the locale of each slice. The last also has every other locale.
+    slice_locales: tuple[str, ...] | UnsetType = UNSET
     # Only format 5 sets the last two. A job of format 4 has `RoundPlan.exact` in this round.
     allows_exact: bool | UnsetType = UNSET
     # The clip norm follows from it, after an attempt whose clip norm did not fit the norms.

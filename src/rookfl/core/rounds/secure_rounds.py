@@ -2,12 +2,15 @@
 
 from collections.abc import Mapping, Sequence
 from itertools import takewhile
+from typing import NamedTuple
 
-from msgspec import UNSET
+from msgspec import UNSET, structs
 
+from rookfl.core.aggregation.masked_evaluations import create_score_descriptor, list_subject_digests
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.devices.selection import Candidate
-from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
-from rookfl.core.masking.noise_plans import TRAINING_SERIES, NoisePlan
+from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, Attempt, AttemptKey, Descriptor
+from rookfl.core.masking.noise_plans import EVALUATION_SERIES, TRAINING_SERIES, NoisePlan
 from rookfl.core.masking.policy import SliceTotals
 from rookfl.core.privacy.accounting import create_noise_budget
 from rookfl.core.records.manifest import RoundPlan
@@ -28,13 +31,46 @@ def derive_descriptor(
     return create_descriptor(parameters, job.create_attempt(round_id), planned.attempt_keys)
 
 
-def plan_noise(job: Job) -> NoisePlan | None:
-    """Return the key holders' noise for the next round, with the lowest index that it may have."""
-    config, account = job.config.privacy, job.latest.privacy
-    if not (config and account and account.has_holder_noise):
+def derive_score_descriptor(
+    job: Job, round_id: int, planned: PlannedRound, evaluation: FleetEvaluation
+) -> Descriptor | None:
+    """Return None for a plain job."""
+    if not job.is_secure:
         return None
-    budget = create_noise_budget(config, account)
-    return NoisePlan(budget, TRAINING_SERIES, account.spent_round_count + 1)
+    attempt, keys = describe_attempt(job, round_id, evaluation).attempt, planned.attempt_keys
+    arguments = planned.plan, evaluation.models, attempt, keys, planned.noise
+    return create_score_descriptor(job.config, *arguments)
+
+
+class AttemptRequest(NamedTuple):
+    """The arguments of `KeyHolderClient.create_attempt_keys`."""
+
+    attempt: Attempt
+    quorum: int
+    tensor_digest: str
+    # With the lowest index that it may have.
+    noise: NoisePlan | None
+
+
+def describe_attempt(job: Job, round_id: int, evaluation: FleetEvaluation | None) -> AttemptRequest:
+    attempt, digest = job.create_attempt(round_id), job.latest.tensor_digest or ""
+    if evaluation:
+        digests = list_subject_digests(evaluation.models)
+        attempt, digest = structs.replace(attempt, base_digest=digests[0]), digests[-1]
+    config, account, noise = job.config.privacy, job.latest.privacy, None
+    if config and account and account.has_holder_noise:
+        budget, index = create_noise_budget(config, account), account.spent_round_count + 1
+        position = (EVALUATION_SERIES, 1) if evaluation else (TRAINING_SERIES, index)
+        noise = NoisePlan(budget, *position)
+    return AttemptRequest(attempt, job.config.quorum, digest, noise)
+
+
+def limits_next_cohort(job: Job) -> bool:
+    """Return whether the training's participation limit excludes devices from the next round."""
+    config, account = job.config.privacy, job.latest.privacy
+    if not (config and account and job.next_evaluation):
+        return job.is_private
+    return account.has_holder_noise and create_noise_budget(config, account).is_exclusive
 
 
 def select_attempt_keys(
@@ -93,7 +129,7 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
     Such a device aborts, either before it trains or after the key holders refuse its report.
     """
     counts, active = job.base_counts, job.active_round
-    if not (counts and active):
+    if not (counts and active) or active.evaluation_id:
         return None
     decline_count = progress.abort_count
     if not counts.is_inherited:

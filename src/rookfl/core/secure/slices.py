@@ -10,7 +10,9 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from rookfl.core.config import PositiveInt
+from rookfl.core.devices.selection import split_stratum
 from rookfl.core.masking.descriptor import CHECKSUM_LENGTH
+from rookfl.core.records.secure import SecurePlan
 
 # A slice has at most twice its even share of the values, and at most half of them.
 _MAX_SHARE_RATIO = 2
@@ -31,6 +33,14 @@ class Segment(NamedTuple):
 def get_slice_index(pseudonym: str, slice_count: int) -> int:
     """Return the slice of the member with this hexadecimal pseudonym."""
     return int(pseudonym, 16) % slice_count
+
+
+def select_slice(secure: SecurePlan, pseudonym: str, stratum: str) -> int:
+    """Like `get_slice_index`, for a round of any task."""
+    if not (locales := secure.slice_locales):
+        return get_slice_index(pseudonym, secure.slice_count)
+    locale = split_stratum(stratum)[0]
+    return locales.index(locale) if locale in locales else len(locales) - 1
 
 
 def plan_segments(lengths: Sequence[int], slice_count: int, is_private: bool) -> list[Segment]:

@@ -179,7 +179,7 @@ constructor(
     }
 
     private fun Session.sendCheckIn(prefetcher: Prefetcher, isExpected: Boolean): JSONObject {
-        val masked = options.secureDevice?.let { listOf("masked", "masked_exact") }
+        val masked = options.secureDevice?.let { listOf("masked", "masked_exact", "masked_scores") }
         val extensions = listOf("difference") + masked.orEmpty()
         val encodings = Encoding.entries.map { it.wireName } + extensions
         val message =

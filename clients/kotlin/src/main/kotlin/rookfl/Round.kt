@@ -10,8 +10,10 @@ import org.json.JSONArray
 import org.json.JSONObject
 import rookfl.secure.Descriptor
 import rookfl.secure.EncodedUpdate
+import rookfl.secure.ScoreEncoder
 import rookfl.secure.SliceEncoder
 import rookfl.secure.checkSafety
+import rookfl.secure.createRandomBytes
 import rookfl.secure.getReportSize
 import rookfl.secure.writeReport
 
@@ -90,7 +92,7 @@ internal class Round(
         val headers =
             session.renewLease(assignment) {
                 when {
-                    isEvaluation -> writeScores(trainer)
+                    isEvaluation -> writeScores(trainer, descriptor)
                     descriptor != null -> writeMaskedDelta(trainer, descriptor)
                     else -> writeDelta(trainer)
                 }
@@ -131,10 +133,12 @@ internal class Round(
         val device = checkNotNull(options.secureDevice)
         val sliceIndex = checkNotNull(secure).getInt("slice_index")
         cancellation.throwIfCancelled()
-        device.recordAttempt(descriptor)
+        if (!isEvaluation) device.recordAttempt(descriptor)
+        val id = if (isEvaluation) ByteArray(16) else createRandomBytes(16)
         val updateId =
             writeDurably(state.updateFile) {
-                writeReport(it, descriptor, sliceIndex, update, session.getToken(), device.privateKey)
+                val token = session.getToken()
+                writeReport(it, descriptor, sliceIndex, update, token, device.privateKey, updateId = id)
             }
         return createHeaders(updateId, exampleCount)
     }
@@ -177,11 +181,16 @@ internal class Round(
     }
 
     /** Like [writeDelta], in an evaluation round. */
-    private fun writeScores(trainer: Trainer): JSONObject? {
+    private fun writeScores(trainer: Trainer, descriptor: Descriptor?): JSONObject? {
+        val encoder = descriptor?.let { ScoreEncoder(it, checkNotNull(secure), evaluatedModels) }
         val returned = downloadModels(evaluatedModels).map { scoreModel(trainer, it) }
         if (returned.all { it == null }) return null
         // An abort would hide that the device can use only one of the models.
         val results = returned.map { it ?: NO_SCORES }
+        if (encoder != null) {
+            // The example count would multiply the weight.
+            return writeMaskedUpdate(descriptor, encoder.encodeScores(results.map { it.metrics }), 1)
+        }
         val scores = JSONObject().put("metrics", JSONArray(results.map(::selectMetrics)))
         writeDurably(state.updateFile) { it.write("$scores".toByteArray()) }
         return createHeaders("0".repeat(32), results.maxOf { it.exampleCount })

@@ -30,7 +30,7 @@ internal fun getReportSize(descriptor: Descriptor, token: String): Long {
     return REPORT_OVERHEAD + envelopesSize + 8 * (descriptor.tailCount + 1) + wordsSize
 }
 
-/** Returns the update ID. Only test vectors pass [seeds] and [updateId]. */
+/** Returns the update ID. Only test vectors pass [seeds]. */
 internal fun writeReport(
     output: OutputStream,
     descriptor: Descriptor,

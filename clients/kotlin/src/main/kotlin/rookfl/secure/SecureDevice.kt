@@ -45,17 +45,15 @@ class SecureDevice(private val directory: File, holderKeys: List<Collection<Stri
         }
         val descriptor = Descriptor(secure?.getJSONObject("descriptor") ?: return null)
         val model = assignment.getJSONObject("model")
-        checkSafety(assignment.getObjects("evaluated_models").isEmpty()) {
-            "job \"$jobId\" uses secure aggregation, which has no evaluations"
-        }
-        checkSafety(!secure.optBoolean("is_summed")) {
+        val candidate = assignment.getObjects("evaluated_models").firstOrNull()
+        checkSafety(candidate != null || !secure.optBoolean("is_summed")) {
             "the device is in an earlier sum of the same model"
         }
         val isSameAttempt =
             descriptor.jobId == jobId &&
                 descriptor.roundId == assignment.getLong("round_id") &&
                 descriptor.baseVersion == model.getLong("version") &&
-                descriptor.baseDigest == model.getString("digest")
+                descriptor.baseDigest == (candidate?.let(::hashScoredModel) ?: model.getString("digest"))
         checkSafety(isSameAttempt) { "the descriptor's job, round or base is not the assignment's" }
         val sliceIndex = secure.getInt("slice_index")
         checkSafety(sliceIndex in 0 until descriptor.sliceCount) {
@@ -63,7 +61,7 @@ class SecureDevice(private val directory: File, holderKeys: List<Collection<Stri
         }
         descriptor.verifyKeys(pinnedKeys)
         checkSettings(assignment, JSONObject(descriptor.planText))
-        addAttempt(readFields(historyFile), descriptor)
+        if (candidate == null) addAttempt(readFields(historyFile), descriptor)
         return descriptor
     }
 

@@ -1,0 +1,113 @@
+"""The plan and the descriptor of a secure job's evaluation (journal/masked-evaluations.md).
+
+Each large locale is a slice, so the key holders enforce its minimum size like any slice's.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+from msgspec import structs
+
+from rookfl.core.config import JobConfig
+from rookfl.core.devices.selection import split_stratum
+from rookfl.core.masking.descriptor import Attempt, AttemptKey, Descriptor
+from rookfl.core.masking.noise_plans import NoisePlan
+from rookfl.core.masking.policy import HolderPolicy
+from rookfl.core.records.evaluation import POOLED_STRATUM
+from rookfl.core.records.manifest import ClassPlan, LearningState, RoundPlan, StratumPlan
+from rookfl.core.records.quality import EvaluatedModel
+from rookfl.core.records.secure import SecurePlan
+from rookfl.core.secure import scores
+from rookfl.core.weighting import completion
+from rookfl.core.weighting.measured_weights import Cell
+
+# The weight of a device that represents only itself.
+_UNIT_WEIGHT = 64
+# Over the mean weight. Noise is proportional to the largest weight, so a private job caps it lower.
+_MAX_RELATIVE_WEIGHT, _MAX_PRIVATE_RELATIVE_WEIGHT = 12.0, 2.0
+# For a job that has measured no dropout.
+_ASSUMED_COMPLETION_RATE = 0.5
+# In standard deviations of a slice's number of reports, and of a word's noise.
+_COUNT_MARGIN, _NOISE_MARGIN = 3.0, 10.0
+_MAX_SLICE_COUNT = 32
+
+
+def create_weighted_plan(
+    config: JobConfig, state: LearningState, cell_counts: Mapping[Cell, int]
+) -> RoundPlan:
+    """A device masks its scores before the close, so its weight follows the training's dropout."""
+    cells = sorted(cell_counts)
+    represented = np.full(len(cells), 1 / _ASSUMED_COMPLETION_RATE)
+    if state.groups and state.groups.missing:
+        rows = completion.create_cell_rows(cells)
+        represented = completion.predict_represented_counts(state.groups.missing, rows)
+    invited = np.array([cell_counts[cell] for cell in cells])
+    mean = invited.sum() / (invited / represented).sum()
+    limit = mean * (_MAX_PRIVATE_RELATIVE_WEIGHT if config.privacy else _MAX_RELATIVE_WEIGHT)
+    strata: dict[str, dict[int, ClassPlan]] = defaultdict(dict)
+    for cell, count in zip(cells, np.minimum(represented, limit), strict=True):
+        strata[cell[0]][cell[1]] = ClassPlan(cell_counts[cell], round(_UNIT_WEIGHT * float(count)))
+    plans = {name: StratumPlan.from_classes(classes) for name, classes in strata.items()}
+    return RoundPlan(config.clip_norm, 1.0, plans, is_probe=True)
+
+
+def add_locale_slices(
+    config: JobConfig, plan: RoundPlan, policy: HolderPolicy, abandoned_count: int
+) -> RoundPlan:
+    """One slice below `policy` loses the whole round, so each retry pools more locales."""
+    expected_counts: dict[str, float] = defaultdict(float)
+    for name, stratum in plan.strata.items():
+        for item in stratum.get_classes().values():
+            rate = _UNIT_WEIGHT / item.correction_weight
+            expected_counts[split_stratum(name)[0]] += item.invited_count * rate
+    count = max(
+        policy.min_slice_update_count, policy.min_effective_size, config.min_metric_group_size
+    )
+    min_count = (count + _COUNT_MARGIN * math.sqrt(count - 1)) * 4**abandoned_count
+    ranked = sorted(expected_counts, key=lambda name: (-expected_counts[name], name))
+    listed = [n for n in ranked if expected_counts[n] >= min_count and n != POOLED_STRATUM]
+    del listed[_MAX_SLICE_COUNT - 1 :]
+    while listed and 0 < sum(expected_counts[n] for n in ranked if n not in listed) < min_count:
+        listed.pop()
+    locales = *listed, *[POOLED_STRATUM] * (len(listed) < len(ranked))
+    secure = SecurePlan(len(locales), scores.SCORE_BIT_COUNT, 1.0, 0, slice_locales=locales)
+    return structs.replace(plan, secure=secure)
+
+
+def list_subject_digests(models: Sequence[EvaluatedModel]) -> tuple[str, ...]:
+    """The first is the attempt's `base_digest`."""
+    return tuple(scores.hash_scored_model(model.model_digest) for model in models)
+
+
+def create_score_descriptor(
+    config: JobConfig,
+    plan: RoundPlan,
+    models: Sequence[EvaluatedModel],
+    attempt: Attempt,
+    attempt_keys: Sequence[AttemptKey],
+    noise: NoisePlan | None,
+) -> Descriptor:
+    assert plan.secure
+    metric_count, bit_count = len(config.metrics), scores.SCORE_BIT_COUNT
+    max_sum = sum(plan.cell_counts.values()) + 1.0
+    if noise:
+        max_norm = scores.compute_max_score_norm(metric_count, 1.0)
+        max_sum += _NOISE_MARGIN * noise.series.total_multiplier * max_norm
+    unit = int(2 ** (bit_count - 1) / max_sum)
+    weights = (c.correction_weight for s in plan.strata.values() for c in s.get_classes().values())
+    score_plan = scores.ScorePlan(
+        task="scores",
+        # Other languages compute the bound with other rounding errors.
+        max_norm=math.ceil(scores.compute_max_score_norm(metric_count, unit)) + 1,
+        subject_digests=list_subject_digests(models),
+        unit=unit,
+        max_weight=max(weights),
+        metric_ranges=config.metrics,
+        training=config.assigned_training,
+    )
+    content = msgspec.json.encode(score_plan, order="deterministic").decode()
+    sizes = plan.secure.slice_count, scores.count_score_words(metric_count), bit_count, 0
+    return Descriptor(attempt, tuple(attempt_keys), *sizes, content)
