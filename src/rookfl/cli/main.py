@@ -16,6 +16,7 @@ from rookfl.cli import (
     job,
     model,
     openapi,
+    privacy,
     rotation,
     simulate,
     token,
@@ -63,6 +64,7 @@ app.add_typer(job.app, name="job")
 app.command("apply")(apply.apply_portfolio)
 app.add_typer(evaluation_app, name="evaluation")
 app.add_typer(release.app, name="release")
+app.add_typer(privacy.app, name="privacy")
 app.command("verify")(verify.verify_job)
 app.command("token")(token.print_token)
 app.command("signing-key")(token.print_public_key)

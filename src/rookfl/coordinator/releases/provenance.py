@@ -57,4 +57,4 @@ async def _read_initial_provenance(
         if record.model_digest == source.model_digest:
             return await read_provenance(versions, others, parent, record)
     model = TrainedModel(source.job_id, source.version, source.model_digest or "")
-    return Provenance(source.spent_epsilon, source.spent_delta, model, model)
+    return Provenance(source.spent_epsilon, source.spent_delta, model, model, model)

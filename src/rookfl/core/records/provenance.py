@@ -25,6 +25,8 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     last_non_private: TrainedModel | None = None
     # The last one that was trained without `[secure_aggregation]`.
     last_non_secure: TrainedModel | None = None
+    # The last one whose sums the servers saw without the key holders' noise.
+    last_without_holder_noise: TrainedModel | None = None
 
 
 def extend_provenance(
@@ -36,6 +38,8 @@ def extend_provenance(
     model, provenance = TrainedModel(job_id, record.version, record.model_digest), initial
     if config.secure_aggregation is None:
         provenance = structs.replace(provenance, last_non_secure=model)
+    if not (record.privacy and record.privacy.has_holder_noise):
+        provenance = structs.replace(provenance, last_without_holder_noise=model)
     if config.privacy is None:
         return structs.replace(provenance, last_non_private=model)
     if not (record.privacy and record.privacy.spent_round_count):

@@ -5,7 +5,6 @@ import java.security.SecureRandom
 import kotlin.math.floor
 import kotlin.math.sqrt
 import org.json.JSONObject
-import rookfl.divideRoundingUp
 import rookfl.formatHex
 import rookfl.listKeys
 
@@ -51,7 +50,7 @@ internal class ScoreEncoder(
         checkSafety(List(digests.length(), digests::getString) == models.map(::hashScoredModel)) {
             "evaluated_models differs from the descriptor's"
         }
-        val rowCount = divideRoundingUp(names.size * METRIC_LENGTH, CHECKSUM_LENGTH)
+        val rowCount = (names.size * METRIC_LENGTH + CHECKSUM_LENGTH - 1) / CHECKSUM_LENGTH
         val sizes = listOf(descriptor.valueCount, descriptor.bitCount, descriptor.tailCount)
         checkSafety(sizes == listOf(rowCount * CHECKSUM_LENGTH, SCORE_BIT_COUNT, 0)) {
             "the descriptor's value_count, bits and tail_count are $sizes, unlike its plan's"
