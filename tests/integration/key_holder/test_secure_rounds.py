@@ -314,13 +314,11 @@ async def test_holders_erase_the_keys_of_a_round_however_it_ends(create_job, clu
             await wait_for_erasure()
 
 
-async def test_no_route_or_evaluation_takes_a_device_to_a_plain_upload(create_job):
+async def test_no_route_takes_a_device_to_a_plain_upload(create_job):
     job = await create_job(2, 2)
     config = create_config(2, 2, targeting=TargetingConfig(entry_job=job.job_id, locales=("de",)))
     with pytest.raises(RefusalError, match=r"has \[secure_aggregation\], so job .* needs it too"):
         await Job(job.cluster, job.transport).create(config)
-    with pytest.raises(RefusalError, match="send no scores"):
-        await job.operator.start_evaluation(job.job_id, 0)
     with pytest.raises(RefusalError, match="cannot be added or removed"):
         await job.operator.update_config(job.job_id, {"secure_aggregation": None})
 

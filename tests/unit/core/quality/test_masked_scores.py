@@ -1,0 +1,113 @@
+"""An evaluation's estimates and its gate, from sums by locale with and without noise."""
+
+import math
+
+import numpy as np
+import pytest
+
+from rookfl.core.masking.descriptor import MaskingError
+from rookfl.core.masking.policy import HolderPolicy
+from rookfl.core.privacy.accounting import open_account
+from rookfl.core.quality.gate import list_gate_failures
+from rookfl.core.records.quality import GroupCounts
+from rookfl.core.records.releases import Gate
+from rookfl.protocol.job_config import convert_job_config
+from testkit import virtual_evaluations
+from testkit.virtual_evaluations import evaluate_masked
+
+TABLE = {"secure_aggregation": {}, "metrics": {"accuracy": [0, 1]}}
+CONFIG = convert_job_config(TABLE)
+PRIVATE_CONFIG = convert_job_config(TABLE | {"privacy": {"epsilon": 5, "delta": 1e-10}})
+ACCOUNT = open_account(PRIVATE_CONFIG.privacy, has_holder_noise=True)
+SMALL_POLICY = HolderPolicy(1, 1, 1)
+JOBS = pytest.mark.parametrize(("config", "account"), [(CONFIG, None), (PRIVATE_CONFIG, ACCOUNT)])
+
+
+def draw_devices(generator, changes, count=1500):
+    """`changes` has the candidate's gain by locale. Later locales report less often."""
+    devices = []
+    for index, (locale, change) in enumerate(changes.items()):
+        for _ in range(count):
+            baseline = generator.uniform(0.3, 0.7)
+            candidate = baseline + change + generator.uniform(-0.05, 0.05)
+            scores = [{"accuracy": candidate}, {"accuracy": baseline}]
+            devices.append((locale, scores if generator.random() < 0.8 - 0.2 * index else None))
+    return devices
+
+
+def test_sums_give_the_means_and_errors_of_the_values():
+    config = convert_job_config(TABLE | {"metrics": {"loss": [-20, 100]}})
+    generator = np.random.default_rng(0)
+    pairs = generator.normal([3, 5], [1, 2], (400, 2))
+    devices = [("en", [{"loss": a}, {"loss": b}]) for a, b in pairs]
+
+    scores = evaluate_masked(config, devices, generator).metrics["loss"].overall
+
+    estimates = scores.candidate, scores.baseline, scores.difference
+    for estimate, values in zip(estimates, [*pairs.T, pairs @ [1, -1]], strict=True):
+        assert estimate.mean == pytest.approx(values.mean(), abs=1e-4)
+        assert estimate.standard_error == pytest.approx(values.std(ddof=1) / 20, rel=0.01)
+
+
+@JOBS
+def test_interval_covers_the_fleet_despite_dropout_by_locale(config, account):
+    generator, errors = np.random.default_rng(1), []
+    for _ in range(40):
+        devices = draw_devices(generator, {"en": 0.1, "hi": 0.0, "sw": -0.1}, 200)
+        evaluation = evaluate_masked(config, devices, generator, account, SMALL_POLICY)
+        difference = evaluation.metrics["accuracy"].overall.difference
+        errors.append(difference.mean / difference.standard_error)
+    assert abs(np.mean(errors)) < 0.5
+    assert 0.6 < np.std(errors) < 1.3
+
+
+@JOBS
+def test_gate_passes_an_equal_model_and_names_a_harmed_locale(config, account):
+    generator, failures = np.random.default_rng(2), []
+    for changes in {"en": 0.0, "hi": 0.0, "sw": 0.0}, {"en": 0.05, "hi": 0.05, "sw": -0.05}:
+        evaluation = evaluate_masked(config, draw_devices(generator, changes), generator, account)
+        failures.append(list_gate_failures(Gate(), evaluation, config))
+    assert failures[0] == []
+    assert [item.partition(":")[0] for item in failures[1]] == ["accuracy with locale=sw is worse"]
+
+
+@JOBS
+def test_gate_refuses_a_candidate_that_fails_on_some_devices(config, account):
+    generator = np.random.default_rng(3)
+    devices = draw_devices(generator, {"en": 0.1, "hi": 0.1})
+    devices += [("hi", [{"accuracy": math.nan}, {"accuracy": 0.5}])] * 100
+    evaluation = evaluate_masked(config, devices, generator, account)
+    assert "not finite or out of range" in list_gate_failures(Gate(), evaluation, config)[0]
+
+
+def test_each_kind_of_missing_value_is_counted():
+    valid, invalid = {"accuracy": 1.0}, {"accuracy": None}
+    pairs = [valid, {"accuracy": 0.0}], [{"accuracy": 2}, valid], [valid, {}], [invalid, {}], [{}, {}]
+    devices = [("en", pair) for count, pair in enumerate(pairs, 10) for _ in range(count)]
+
+    scores = evaluate_masked(CONFIG, [*devices, ("en", None)], np.random.default_rng(0)).metrics
+
+    assert scores["accuracy"].counts["all"] == GroupCounts(61, 22, 11, 12, 13, 14)
+    assert scores["accuracy"].overall.difference.mean == pytest.approx(1)
+
+
+def test_gate_refuses_if_the_holders_minimum_pools_a_large_locale():
+    generator = np.random.default_rng(4)
+    devices = draw_devices(generator, {"en": 0.1}) + draw_devices(generator, {"a": 0, "b": 0}, 200)
+    evaluation = evaluate_masked(CONFIG, devices, generator)
+    assert set(evaluation.metrics["accuracy"].locales) == {"en", "other"}
+    assert "min_locale_share" in list_gate_failures(Gate(), evaluation, CONFIG)[0]
+    assert list_gate_failures(Gate(min_locale_share=0.2), evaluation, CONFIG) == []
+
+
+def test_invalid_words_give_no_result(monkeypatch):
+    encode = virtual_evaluations.encode_score_words
+    monkeypatch.setattr(virtual_evaluations, "get_max_norm", lambda _: math.inf)
+    monkeypatch.setattr(
+        virtual_evaluations,
+        "encode_score_words",
+        lambda *arguments: (update := encode(*arguments))._replace(body=update.body + 10**7),
+    )
+    generator = np.random.default_rng(5)
+    with pytest.raises(MaskingError, match="invalid scores"):
+        evaluate_masked(CONFIG, draw_devices(generator, {"en": 0}, 50), generator)
