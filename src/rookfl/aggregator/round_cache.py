@@ -13,7 +13,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import RoundPlan, VersionRecord
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds.jobs import Job, PlannedRound
-from rookfl.core.rounds.secure_rounds import derive_descriptor
+from rookfl.core.rounds.secure_rounds import derive_descriptor, derive_score_descriptor
 from rookfl.core.tensor_roles import decode_model
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import decode_record
@@ -106,7 +106,8 @@ class RoundCache:
         task: Task
         if evaluation := job.active_evaluation:
             task = EvaluationTask(job.config, planned.plan, classes, evaluation)
-            protocol: SumProtocol = PlainSum(task)
+            descriptor = derive_score_descriptor(job, round_id, planned, evaluation)
+            protocol = MaskedSum(task, descriptor) if descriptor else PlainSum(task)
         else:
             content = await self._load_model(job_id, job.latest)
             arguments = job, round_id, planned, classes, content

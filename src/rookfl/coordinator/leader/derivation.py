@@ -110,7 +110,7 @@ class VersionDeriver:
         replicator: BlobReplicator,
     ) -> None:
         self.reducer = ShardReducer(view, transport)
-        self._unmasker = RoundUnmasker(view, key_holders)
+        self.unmasker = RoundUnmasker(view, key_holders)
         self._view = view
         self._replicator = replicator
         # By job ID. A follower that becomes the leader continues with its own result.
@@ -301,7 +301,7 @@ class VersionDeriver:
             schema = tensors.get_schema(base)
             reader: SumReader
             if descriptor := derive_descriptor(job, round_id, planned, plan, schema):
-                reader = MaskedSumReader(job.config, planned, descriptor, self._unmasker)
+                reader = MaskedSumReader(job.config, planned, descriptor, self.unmasker)
             else:
                 manifest = decode_manifest(blobs[parent.manifest_digest])
                 reader = PlainSumReader(job.config, plan, schema, manifest)

@@ -191,6 +191,7 @@ class RoundOpener:
         plan, device_classes, budget = early_plan or await self._plan_round(job, cohort, task)
         budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
         attempt_keys, holder_policy, base_counts, noise = await protocol.finish_setup(job)
+        plan = task.add_slices(job, plan, holder_policy) if holder_policy else plan
         timer.end_step("plan")
         if self._find_domain_shortage(job):
             return
