@@ -3,6 +3,7 @@
 from collections import Counter
 
 import numpy as np
+from msgspec import structs
 
 from rookfl.core.aggregation import masked_evaluations
 from rookfl.core.masking.descriptor import SEED_COUNT, Attempt
@@ -20,13 +21,16 @@ from rookfl.core.secure.slices import select_slice
 MODELS = EvaluatedModel("job", 2, "candidate", 1), EvaluatedModel("job", 1, "baseline", 1)
 
 
-def evaluate_masked(config, devices, generator, account=None, policy=None):
+def evaluate_masked(config, devices, generator, account=None, policy=None, is_check=False):
     """Each of `devices` is its locale, and its scores or None. `account` is a private job's."""
+    evaluation = FleetEvaluation(1, *MODELS, "completed", is_check=is_check)
     cells = Counter((f"{locale}/0", 0) for locale, _ in devices)
     plan = masked_evaluations.create_weighted_plan(config, LearningState(1.0), cells)
     plan = masked_evaluations.add_locale_slices(config, plan, policy or HolderPolicy(), 0)
-    noise = account and NoisePlan(create_noise_budget(config.privacy, account), EVALUATION_SERIES, 1)
-    arguments = config, plan, MODELS, Attempt("job", 1, 1, ""), (), noise
+    noise = account and NoisePlan(
+        create_noise_budget(config.privacy, account), EVALUATION_SERIES, 1
+    )
+    arguments = config, plan, evaluation, Attempt("job", 1, 1, ""), (), noise
     descriptor = masked_evaluations.create_score_descriptor(*arguments)
     bodies, entries = np.zeros((descriptor.slice_count, descriptor.value_count), np.int32), []
     for locale, scores in devices:
@@ -40,4 +44,4 @@ def evaluate_masked(config, devices, generator, account=None, policy=None):
         words = draw_noise(generator.bytes(32), "job", noise, get_max_norm(descriptor), bodies.size)
         bodies += words.reshape(bodies.shape)
     metrics = summarize_masked_scores(config, plan, descriptor, noise, bodies, entries)
-    return FleetEvaluation(1, *MODELS, "completed", device_count=len(entries), metrics=metrics)
+    return structs.replace(evaluation, device_count=len(entries), metrics=metrics)

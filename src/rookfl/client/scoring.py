@@ -7,6 +7,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from rookfl.client.results import UNSAFE_ASSIGNMENT, DeviceRefusalError
 from rookfl.client.training import (
     TrainingFunction,
     TrainingResult,
@@ -15,7 +16,6 @@ from rookfl.client.training import (
     check_result,
     select_metrics,
 )
-from rookfl.client.results import UNSAFE_ASSIGNMENT, DeviceRefusalError
 from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.secure.scores import encode_score_words
 from rookfl.protocol.device import Assignment, Scores

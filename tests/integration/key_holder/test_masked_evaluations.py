@@ -12,6 +12,7 @@ from rookfl.protocol.device import MASKED_ENCODINGS
 from rookfl.protocol.errors import RefusalError
 from testkit.device_process import enroll_processes, read_events, start_device_process
 from testkit.jobs import Job, encode_values
+from testkit.regressions import is_paused, train_until
 from testkit.secure_jobs import create_secure_config
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.programs import build_kotlin_client
@@ -108,6 +109,33 @@ async def test_private_result_has_noise_and_survives_the_loss_of_a_holder(job):
     await job.operator.start_evaluation(job.job_id, 1)
     assert await run_round(scored, [0] * 4) == [Outcome.REFUSED] * 4
     await job.operator.cancel_evaluation(job.job_id, 3)
+
+
+@pytest.mark.parametrize("is_harmed", [True, False])
+async def test_guard_tests_a_rise_of_the_loss_on_masked_scores(job, is_harmed):
+    start = 1000.0 + is_harmed
+    config = create_secure_config(4, 4, min_metric_group_size=2)
+    await job.create(config, {"b": [start] * 64})
+    offsets = [0.0]
+
+    def get_loss(value):
+        # Without harm, the devices' text changes, and both versions get the same loss.
+        offsets.append(value - start)
+        return 6 if (offsets[-1] if is_harmed else max(offsets)) > 1.5 else 1
+
+    def is_done(status):
+        has_result = any(round_.phase == "evaluated" for round_ in status.ended_rounds)
+        return has_result and (is_paused(status) if is_harmed else not status.unconfirmed_alert)
+
+    status = await train_until(job, is_done, get_loss)
+
+    assert (await job.operator.get_evaluation(job.job_id, 1)).is_check
+    if is_harmed:
+        assert status.regression.last_good_version == 1
+        assert status.regression.value == pytest.approx(6, abs=0.01)
+    else:
+        assert (status.state, status.regression) == ("running", None)
+    await job.operator.stop_job(job.job_id)
 
 
 async def test_app_that_cannot_mask_scores_is_not_invited(job, monkeypatch):

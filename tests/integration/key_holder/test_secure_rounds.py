@@ -270,6 +270,9 @@ async def test_non_finite_update_is_counted_once_per_ticket(create_job):
 
 async def test_regression_guard_alerts_on_the_masked_metrics(create_job):
     job = await create_job(2, 2, model={"b": [0] * SIZE}, min_metric_group_size=2)
+    for device in job.devices:
+        # An installed app, which cannot mask its scores.
+        device.client._list_encodings = lambda: tuple(MASKED_ENCODINGS)
     status = await train_until(job, lambda s: s.unconfirmed_alert, lambda b: 1 if b < 1.5 else 6)
     assert (status.state, status.regression) == ("running", None)
     assert status.unconfirmed_alert.previous_version == 1

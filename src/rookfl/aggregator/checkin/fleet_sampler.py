@@ -13,7 +13,12 @@ from rookfl.core.quality import fleet_sample
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import get_return_seconds, list_routed_jobs
 from rookfl.node.routing import JobRouter, can_be_routed
-from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, MASKED_SCORES_ENCODING, CheckIn
+from rookfl.protocol.device import (
+    MASKED_ENCODING,
+    MASKED_EXACT_ENCODING,
+    MASKED_SCORES_ENCODING,
+    CheckIn,
+)
 from rookfl.storage.state.fleet_summaries import SampledCheckIn
 from rookfl.storage.state.view import ClusterView
 

@@ -3,7 +3,12 @@
 from msgspec import structs
 
 from rookfl.core.rounds.jobs import Job
-from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, MASKED_SCORES_ENCODING, CheckIn
+from rookfl.protocol.device import (
+    MASKED_ENCODING,
+    MASKED_EXACT_ENCODING,
+    MASKED_SCORES_ENCODING,
+    CheckIn,
+)
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 

@@ -93,7 +93,11 @@ class SecureDevice:
         signed = attempt.job_id, attempt.round_id, attempt.base_version, attempt.base_digest
         plan: EncodingParameters | ScorePlan
         if digests := tuple(hash_scored_model(item.digest) for item in assignment.evaluated_models):
-            plan, digest, frozen_names = decode_score_plan(secure.descriptor), digests[0], set[str]()
+            plan, digest, frozen_names = (
+                decode_score_plan(secure.descriptor),
+                digests[0],
+                set[str](),
+            )
             if plan.subject_digests != digests:
                 raise MaskingError("evaluated_models differs from the descriptor's")
         elif secure.is_summed:
@@ -110,7 +114,9 @@ class SecureDevice:
         _check_settings(assignment, plan, frozen_names)
 
 
-def _check_settings(assignment: Assignment, plan: EncodingParameters | ScorePlan, frozen_names: set[str]) -> None:
+def _check_settings(
+    assignment: Assignment, plan: EncodingParameters | ScorePlan, frozen_names: set[str]
+) -> None:
     """If the other devices were told to send zeros, the sum would be this device's values."""
     if (key := find_changed_setting(assignment.training, plan.training)) is not None:
         raise MaskingError(f"the training setting {key!r} differs from the descriptor's")

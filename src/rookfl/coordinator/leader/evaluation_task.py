@@ -11,29 +11,29 @@ from rookfl.coordinator.leader.cohorts import TrackedCohort
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.task import Task, TaskPlan
 from rookfl.coordinator.leader.writer import JobWriter
+from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.evaluation_rounds import (
     create_evaluation_plan,
     create_receipts,
     summarize_round,
 )
-from rookfl.core.quality.fleet_sample import decode_fleet_groups
-from rookfl.core.records.manifest import Manifest, RoundPlan
-from rookfl.core.records.rounds import Round
-from rookfl.core.rounds.close_rule import create_evaluation_budget
-from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
-from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.masked_evaluations import add_locale_slices, create_weighted_plan
 from rookfl.core.aggregation.planning import count_cells
 from rookfl.core.masking.descriptor import Descriptor, MaskingError
 from rookfl.core.masking.policy import HolderPolicy
+from rookfl.core.quality.fleet_sample import decode_fleet_groups
 from rookfl.core.quality.masked_scores import summarize_masked_scores
+from rookfl.core.records.manifest import Manifest, RoundPlan
+from rookfl.core.records.rounds import Round
+from rookfl.core.rounds.close_rule import create_evaluation_budget
+from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.rounds.secure_rounds import derive_score_descriptor
 from rookfl.core.secure.sums import get_sum_length, remove_masks
-from rookfl.tensors import IntVector
 from rookfl.core.weighting.device_classes import classify_members
 from rookfl.storage.state.rounds import read_cohort, read_planned_round
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import IntVector
 
 
 class EvaluationTask(Task):

@@ -6,11 +6,12 @@ import functools
 
 import msgspec
 
+from rookfl.coordinator.leader import masked_checks
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.checks import list_scored_versions
-from rookfl.core.quality.paired_scores import DeviceReport, sum_reports
+from rookfl.core.quality.paired_scores import DeviceReport, GroupCounts, sum_reports
 from rookfl.core.records.guard import Check
 from rookfl.core.rounds import guard, transitions
 from rookfl.core.rounds.jobs import Job
@@ -51,6 +52,8 @@ class ScoreCollector:
     def expects_scores(self, job: Job) -> bool:
         """Scores arrive for up to `deadline_seconds` after the job's last round."""
         check = guard.get_guard_state(job).check
+        if job.is_secure:
+            return check is not None and job.is_upgraded and job.state != "stopped"
         if not (check and check.elapsed_round_count and job.ended_rounds):
             return False
         end_time = job.ended_rounds[-1].phase_started_at + job.config.deadline_seconds
@@ -99,12 +102,23 @@ class ScoreCollector:
             return False
         return True
 
-    async def _collect_scores(self, snapshot: Snapshot, job: Job) -> None:
-        """End the job's check if its reports allow that."""
-        check = guard.get_guard_state(job).check
-        assert check is not None
-        if not await self._check_models(snapshot, job, check):
-            return
+    async def _read_masked_counts(
+        self, snapshot: Snapshot, job: Job, check: Check
+    ) -> GroupCounts | None:
+        """Queue the check's evaluation, or return its counts once it has ended."""
+        if check.evaluation_id:
+            return await masked_checks.read_masked_counts(self._view.store, job, check)
+        planned = await masked_checks.plan_check(self._replicator.versions, job, check)
+
+        def add_evaluation(current: Job) -> Job | None:
+            changed = planned.add_to_job(current, self._view.get_unix_time())
+            return changed and transitions.apply_requests(changed, self._view.clock.get_time())
+
+        await self._writer.commit_change(snapshot, job.job_id, add_evaluation)
+        return None
+
+    async def _gather_counts(self, job: Job, check: Check) -> GroupCounts | None:
+        """Return None if no aggregator answers."""
         request = GetScores(job.job_id, check.check_id)
         replies = await call_aggregators(self._view, self._transport, request)
         reports: dict[str, DeviceReport] = {}
@@ -113,15 +127,29 @@ class ScoreCollector:
                 # A device counts once, although several aggregators may know it.
                 if tag not in reports or reports[tag].counts is None or report.counts:
                     reports[tag] = report
-        sums = await asyncio.to_thread(sum_reports, job.config, reports.values())
+        if not replies:
+            return None
+        return await asyncio.to_thread(sum_reports, job.config, reports.values())
+
+    async def _collect_scores(self, snapshot: Snapshot, job: Job) -> None:
+        """End the job's check if its reports allow that."""
+        check = guard.get_guard_state(job).check
+        assert check is not None
+        if not await self._check_models(snapshot, job, check):
+            return
+        if job.is_secure:
+            sums = await self._read_masked_counts(snapshot, job, check)
+        else:
+            sums = await self._gather_counts(job, check)
+        if sums is None:
+            return
 
         def apply_scores(current: Job) -> Job | None:
             is_same_check = guard.get_guard_state(current).check == check
             changed = guard.apply_scores(current, sums) if is_same_check else None
             return changed and transitions.apply_requests(changed, self._view.clock.get_time())
 
-        if replies:
-            await self._writer.commit_change(snapshot, job.job_id, apply_scores)
+        await self._writer.commit_change(snapshot, job.job_id, apply_scores)
 
 
 def _replace_version(check: Check, version: int, job: Job) -> Job | None:

@@ -17,7 +17,12 @@ from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, PlannedRound
-from rookfl.core.rounds.secure_rounds import AttemptRequest, describe_attempt, find_slice_shortage, select_attempt_keys
+from rookfl.core.rounds.secure_rounds import (
+    AttemptRequest,
+    describe_attempt,
+    find_slice_shortage,
+    select_attempt_keys,
+)
 from rookfl.node.key_holders.client import AttemptKeys, AttemptLostError, KeyHolderClient
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_planned_round

@@ -16,9 +16,10 @@ from rookfl.core.devices.selection import split_stratum
 from rookfl.core.masking.descriptor import Attempt, AttemptKey, Descriptor
 from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import HolderPolicy
+from rookfl.core.quality.paired_scores import MIN_RATIO, get_level_offset
 from rookfl.core.records.evaluation import POOLED_STRATUM
 from rookfl.core.records.manifest import ClassPlan, LearningState, RoundPlan, StratumPlan
-from rookfl.core.records.quality import EvaluatedModel
+from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation
 from rookfl.core.records.secure import SecurePlan
 from rookfl.core.secure import scores
 from rookfl.core.weighting import completion
@@ -85,28 +86,35 @@ def list_subject_digests(models: Sequence[EvaluatedModel]) -> tuple[str, ...]:
 def create_score_descriptor(
     config: JobConfig,
     plan: RoundPlan,
-    models: Sequence[EvaluatedModel],
+    evaluation: FleetEvaluation,
     attempt: Attempt,
     attempt_keys: Sequence[AttemptKey],
     noise: NoisePlan | None,
 ) -> Descriptor:
     assert plan.secure
     metric_count, bit_count = len(config.metrics), scores.SCORE_BIT_COUNT
+    offsets = {
+        name: get_level_offset(config, name) / (maximum - minimum)
+        for name, (minimum, maximum) in config.metrics.items()
+        if evaluation.is_check and name in config.metric_signs
+    }
     max_sum = sum(plan.cell_counts.values()) + 1.0
     if noise:
-        max_norm = scores.compute_max_score_norm(metric_count, 1.0)
+        max_norm = scores.compute_max_score_norm(metric_count, len(offsets), 1.0)
         max_sum += _NOISE_MARGIN * noise.series.total_multiplier * max_norm
     unit = int(2 ** (bit_count - 1) / max_sum)
     weights = (c.correction_weight for s in plan.strata.values() for c in s.get_classes().values())
     score_plan = scores.ScorePlan(
         task="scores",
         # Other languages compute the bound with other rounding errors.
-        max_norm=math.ceil(scores.compute_max_score_norm(metric_count, unit)) + 1,
-        subject_digests=list_subject_digests(models),
+        max_norm=math.ceil(scores.compute_max_score_norm(metric_count, len(offsets), unit)) + 1,
+        subject_digests=list_subject_digests(evaluation.models),
         unit=unit,
         max_weight=max(weights),
         metric_ranges=config.metrics,
         training=config.assigned_training,
+        ratio_offsets=offsets,
+        min_ratio=MIN_RATIO,
     )
     content = msgspec.json.encode(score_plan, order="deterministic").decode()
     sizes = plan.secure.slice_count, scores.count_score_words(metric_count), bit_count, 0

@@ -81,7 +81,8 @@ def sum_slice_weights(
     if not plan.secure:
         return UNSET
     return sum_weights_by_slice(
-        (select_slice(plan.secure, entry.pseudonym, entry.stratum), entry.weight) for entry in entries
+        (select_slice(plan.secure, entry.pseudonym, entry.stratum), entry.weight)
+        for entry in entries
     )
 
 

@@ -63,7 +63,9 @@ def create_statement(release: Release) -> PrivacyStatement:
             "The servers see each device's number of examples.",
         ]
     elif provenance.last_non_secure is None:
-        assumptions.append("The servers, which saw sums of many updates without noise, are trusted.")
+        assumptions.append(
+            "The servers, which saw sums of many updates without noise, are trusted."
+        )
     else:
         assumptions.append("The servers, which saw the devices' updates, are trusted.")
     fields = release.number, model.served_file.digest, epsilon, delta

@@ -1,6 +1,7 @@
 """When the regression guard checks a version, and what a check's scores change.
 
 A check samples candidates beside the rounds, so no round waits for it (journal/paired-guard.md).
+In a secure job it is an evaluation round instead (journal/masked-evaluations.md).
 """
 
 import math
@@ -29,12 +30,11 @@ _MAX_REFERENCE_COUNT, _MAX_REFERENCE_VERSION_COUNT = 128, 16
 _MAX_ABSENT_ROUND_COUNT = 5000
 
 _SCORE_SHORTAGE = "too few of its devices sent scores, for which an app needs can_evaluate"
+_MASKED_CHECK = "a job with [secure_aggregation] needs an evaluation round, and none has tested it"
 
 
 def find_check_obstacle(config: JobConfig) -> str | None:
     """Return why the job's devices get no check."""
-    if config.secure_aggregation:
-        return "the devices of a job with [secure_aggregation] send no scores"
     if config.privacy and config.regression_guard != "pause":
         return (
             "a check would show a private job's devices a decision without noise; "
@@ -90,7 +90,8 @@ def observe_round(
     if check := state.check:
         check = structs.replace(check, elapsed_round_count=check.elapsed_round_count + 1)
         state = structs.replace(state, check=check)
-    if not levels:
+    # With the key holders' noise, no round has levels.
+    if not (levels or (config.privacy and config.secure_aggregation)):
         return state
     state = structs.replace(
         state,
@@ -110,6 +111,11 @@ def observe_round(
     if obstacle := find_check_obstacle(config):
         state = structs.replace(state, references={}, check=None, due_versions=())
         return _raise_alert(state, obstacle)
+    if config.secure_aggregation and (rise := state.rise):
+        state = _raise_alert(structs.replace(state, due_versions=(rise.version,)), _MASKED_CHECK)
+        if not (state.check or any(item.is_harmed for item in state.references.values())):
+            reference = Reference(rise.previous_version, state.round_count)
+            state = structs.replace(state, references={ALL_DEVICES: reference})
     if not state.references:
         state = structs.replace(state, references={ALL_DEVICES: Reference(version, 0)})
     # A round's version follows its base.
@@ -122,7 +128,7 @@ def conclude_check(
     """Return None while the running check continues, or else the next state and what it found."""
     check = state.check
     # A shorter sample would favor the devices that check in first, which may be false ones.
-    if check is None or check.elapsed_round_count == 0:
+    if check is None or (check.is_sampling and check.elapsed_round_count == 0):
         return None
     measured = paired_scores.select_measured_groups(config, sums)
     harmed = paired_scores.find_harmed_groups(config, measured)
@@ -211,7 +217,9 @@ def _start_check(config: JobConfig, state: GuardState, latest_version: int) -> G
     oldest_version = get_reference_version(state, state.references)
     # The last one stays in any case, since only its check ends the rise.
     due = [*(v for v in state.due_versions[:-1] if v > oldest_version), *state.due_versions[-1:]]
-    if not (due or _is_period_over(state)):
+    # A masked check takes a round, so a secure job whose rounds have metrics waits for their rise.
+    is_periodic = config.privacy or not config.secure_aggregation
+    if not (due or (is_periodic and _is_period_over(state))):
         return state
     cohort_size = config.cohort_size
     fraction = min(1.0 if due else _PERIODIC_FRACTION, _MAX_ROUND_SAMPLE_SIZE / cohort_size)
@@ -219,6 +227,7 @@ def _start_check(config: JobConfig, state: GuardState, latest_version: int) -> G
     round_count = min(math.ceil(round(cohort_count / fraction, 6)), _MAX_SAMPLING_ROUND_COUNT)
     # A version in a series of worse rounds must wait for the check of the version before them.
     steady_version = min(_list_steady_versions(state), default=latest_version)
+    round_count = 0 if config.secure_aggregation else round_count
     check = Check(latest_version, due[0] if due else steady_version, fraction, round_count)
     return structs.replace(
         state, check=check, due_versions=tuple(due[1:]), last_check_round=state.round_count

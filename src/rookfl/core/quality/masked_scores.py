@@ -6,12 +6,15 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import split_stratum
 from rookfl.core.masking.descriptor import Descriptor, MaskingError
 from rookfl.core.masking.noise_plans import NoisePlan
+from rookfl.core.quality import paired_scores
+from rookfl.core.quality.paired_scores import ScoreCounts
 from rookfl.core.quality.scores import compute_t_quantile
 from rookfl.core.records.evaluation import POOLED_STRATUM
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
@@ -19,19 +22,21 @@ from rookfl.core.records.quality import (
     ALL_DEVICES,
     LOCALE_DIMENSION,
     Estimate,
+    FleetEvaluation,
     GroupCounts,
     GroupScores,
     MetricScores,
     format_group,
 )
 from rookfl.core.records.secure import UNDECODABLE_SUM_REASON
-from rookfl.core.secure.scores import METRIC_LENGTH, MOMENT_FACTORS, decode_score_plan
+from rookfl.core.secure.scores import HIGHER, METRIC_LENGTH, MOMENT_FACTORS, decode_score_plan
 from rookfl.core.secure.slices import select_slice
 from rookfl.tensors import IntVector
 
 Values = NDArray[np.float64]
 
 _MOMENT_COUNT = len(MOMENT_FACTORS)
+_FAILURE_SPAN = slice(_MOMENT_COUNT, HIGHER)
 # In standard deviations of the noise: a smaller count of failures is 0, and no sum errs by more.
 _MIN_COUNT, _MAX_ERROR = 4.0, 10.0
 # The candidate's value, the baseline's and their difference, as multiples of 1, d and m.
@@ -52,7 +57,7 @@ class _Slice(NamedTuple):
     @property
     def valid_count(self) -> int:
         count = len(self.weights)
-        failure_counts = _round_counts(self.words[_MOMENT_COUNT:], self.noise_deviation, count)
+        failure_counts = _round_counts(self.words[_FAILURE_SPAN], self.noise_deviation, count)
         return max(0, count - sum(failure_counts))
 
     @property
@@ -115,8 +120,43 @@ def summarize_masked_scores(
         for item in slices.values():
             _check_slice(item)
         arguments = metric_range, has_baseline, config.min_metric_group_size, omitted_size
-        results[name] = _summarize_metric(slices, *arguments)
+        scores = results[name] = _summarize_metric(slices, *arguments)
+        if name in score_plan.ratio_offsets:
+            groups = {format_group(LOCALE_DIMENSION, key): [item] for key, item in slices.items()}
+            means = scores.list_groups() | {ALL_DEVICES: scores.overall}
+            paired_counts = {
+                group: tuple(_count_pairs(config, name, parts, means.get(group)))
+                for group, parts in (groups | {ALL_DEVICES: [*slices.values()]}).items()
+            }
+            results[name] = structs.replace(scores, paired_counts=paired_counts)
     return results
+
+
+def list_paired_counts(evaluation: FleetEvaluation) -> paired_scores.GroupCounts:
+    """Return the guard's sums of an ended evaluation. They are empty unless it has completed."""
+    sums: paired_scores.GroupCounts = {}
+    for name, scores in evaluation.metrics.items():
+        for group, (*counts, candidate, baseline) in (scores.paired_counts or {}).items():
+            fields = *map(int, counts), candidate, baseline
+            sums.setdefault(group, {})[name] = ScoreCounts._make(fields)
+    return sums
+
+
+def _count_pairs(
+    config: JobConfig, metric: str, parts: Collection[_Slice], means: GroupScores | None
+) -> ScoreCounts:
+    """As in `compare_scores`, an invalid value is the worst one."""
+    counts, valid_count = _count_devices(parts), sum(part.valid_count for part in parts)
+    words = np.rint(np.sum([part.words[HIGHER:] for part in parts], axis=0)).clip(0, valid_count)
+    failed = counts.candidate_failure_count, counts.baseline_failure_count
+    outcomes = words.reshape(2, 2)[:, :: -config.metric_signs[metric]] + failed
+    worst = paired_scores.get_worst_value(config, metric)
+    pair = (means.candidate, means.baseline) if means else (None, None)
+    totals = (
+        (valid_count + other_count) * (estimate.mean if estimate else worst) + own_count * worst
+        for estimate, own_count, other_count in zip(pair, failed, reversed(failed), strict=True)
+    )
+    return ScoreCounts._make((valid_count + sum(failed), 0, *map(int, outcomes.flat), *totals))
 
 
 def _check_slice(item: _Slice) -> None:
@@ -125,7 +165,7 @@ def _check_slice(item: _Slice) -> None:
     if (
         (np.abs(moments) > np.multiply(MOMENT_FACTORS, item.weights.sum()) + error).any()
         or counts.min() < -error
-        or counts.sum() > len(item.weights) + 2 * error
+        or counts.max() > len(item.weights) + error
     ):
         raise MaskingError(f"{UNDECODABLE_SUM_REASON}: a device has sent invalid scores")
 
@@ -159,7 +199,7 @@ def _summarize_metric(
 
 def _count_devices(parts: Collection[_Slice]) -> GroupCounts:
     report_count = sum(len(part.weights) for part in parts)
-    words = np.sum([part.words[_MOMENT_COUNT:] for part in parts], axis=0)
+    words = np.sum([part.words[_FAILURE_SPAN] for part in parts], axis=0)
     deviation = math.hypot(*(part.noise_deviation for part in parts))
     candidate_count, baseline_count, *others = _round_counts(words, deviation, report_count)
     scored_count = max(0, report_count - candidate_count - sum(others))

@@ -70,9 +70,14 @@ GroupCounts = dict[str, dict[str, ScoreCounts]]
 
 def compute_level(config: JobConfig, metric: str, value: float) -> float:
     """Return the logarithm of `value` above the metric's minimum, signed so higher is worse."""
+    height = max(0.0, value - config.metrics[metric][0])
+    return -config.metric_signs[metric] * math.log(height + get_level_offset(config, metric))
+
+
+def get_level_offset(config: JobConfig, metric: str) -> float:
     sign, (minimum, maximum) = config.metric_signs[metric], config.metrics[metric]
     width = maximum - minimum if sign > 0 else min(maximum - minimum, _MAX_OFFSET_RANGE)
-    return -sign * math.log(max(0.0, value - minimum) + _OFFSETS[sign] * width)
+    return _OFFSETS[sign] * width
 
 
 def get_worst_value(config: JobConfig, metric: str) -> float:

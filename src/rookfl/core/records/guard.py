@@ -71,6 +71,8 @@ class Check(Struct, frozen=True):
     fraction: float
     sampling_round_count: int
     elapsed_round_count: int = 0
+    # In a secure job, which samples no device: the evaluation that runs the check, once queued.
+    evaluation_id: int = 0
 
     @property
     def is_sampling(self) -> bool:

@@ -91,6 +91,9 @@ class MetricScores(Struct, frozen=True):
     # The groups with enough valid values whose mean would reveal a few devices by subtraction.
     hidden_groups: dict[str, list[HiddenGroupTest]] = msgspec.field(default_factory=dict)
 
+    # In the regression guard's evaluation: the fields of `ScoreCounts`, by the keys of `counts`.
+    paired_counts: dict[str, tuple[float, ...]] | UnsetType = UNSET
+
     def list_groups(self) -> dict[str, GroupScores]:
         """Return the locales and the other groups, by their keys in `counts`."""
         locales = self.locales.items()
@@ -124,6 +127,8 @@ class FleetEvaluation(ExtensibleRecord, frozen=True):
     metrics: dict[str, MetricScores] = msgspec.field(default_factory=dict)
     # The groups with a smaller share of the cohort than of the fleet. Unset before format 5.
     underrepresented_groups: list[FleetGroup] | UnsetType = UNSET
+    # The regression guard of a secure job has requested it.
+    is_check: bool | UnsetType = UNSET
 
     @property
     def models(self) -> list[EvaluatedModel]:

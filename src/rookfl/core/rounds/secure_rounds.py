@@ -7,13 +7,19 @@ from typing import NamedTuple
 from msgspec import UNSET, structs
 
 from rookfl.core.aggregation.masked_evaluations import create_score_descriptor, list_subject_digests
-from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.devices.selection import Candidate
-from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, Attempt, AttemptKey, Descriptor
+from rookfl.core.masking.descriptor import (
+    HOLDER_COUNT,
+    HOLDER_QUORUM,
+    Attempt,
+    AttemptKey,
+    Descriptor,
+)
 from rookfl.core.masking.noise_plans import EVALUATION_SERIES, TRAINING_SERIES, NoisePlan
 from rookfl.core.masking.policy import SliceTotals
 from rookfl.core.privacy.accounting import create_noise_budget
 from rookfl.core.records.manifest import RoundPlan
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Progress, Round
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
@@ -38,7 +44,7 @@ def derive_score_descriptor(
     if not job.is_secure:
         return None
     attempt, keys = describe_attempt(job, round_id, evaluation).attempt, planned.attempt_keys
-    arguments = planned.plan, evaluation.models, attempt, keys, planned.noise
+    arguments = planned.plan, evaluation, attempt, keys, planned.noise
     return create_score_descriptor(job.config, *arguments)
 
 

@@ -23,9 +23,12 @@ SCORE_BIT_COUNT = 32
 MOMENT_FACTORS = (0.25, 1.0, 1.0, 0.5, 0.5, 0.5)
 # Without two valid values, a device has a 1 in one of the others instead.
 CANDIDATE_FAILED, BASELINE_FAILED, BOTH_INVALID, ABSENT = range(6, 10)
-METRIC_LENGTH = 10
+# With `ScorePlan.ratio_offsets`, a valid device also has 1 in each of these that applies to a.
+HIGHER, LOWER, MUCH_HIGHER, MUCH_LOWER = range(10, 14)
+METRIC_LENGTH = 14
 # That of one metric's values, which it has at d = 1.
 _MAX_SQUARED_NORM = 0.25**2 + 1 + 0.5**2
+_COMPARISON_SQUARED_NORM = 2
 
 
 class ScorePlan(TaskPlan, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -36,6 +39,10 @@ class ScorePlan(TaskPlan, frozen=True, kw_only=True, forbid_unknown_fields=True)
     # The words have the metrics in the order of their names.
     metric_ranges: dict[str, tuple[float, float]]
     training: TrainingSettings
+    # For the regression guard. A fraction is much higher than another if, with the metric's
+    # offset added to both, it is over `min_ratio` times as high.
+    ratio_offsets: dict[str, float]
+    min_ratio: float
 
 
 def hash_scored_model(model_digest: str) -> str:
@@ -47,9 +54,10 @@ def count_score_words(metric_count: int) -> int:
     return CHECKSUM_LENGTH * math.ceil(metric_count * METRIC_LENGTH / CHECKSUM_LENGTH)
 
 
-def compute_max_score_norm(metric_count: int, unit: float) -> float:
+def compute_max_score_norm(metric_count: int, offset_count: int, unit: float) -> float:
     """Rounding changes each word by less than 1."""
-    return unit * math.sqrt(metric_count * _MAX_SQUARED_NORM) + metric_count * len(MOMENT_FACTORS)
+    square = metric_count * _MAX_SQUARED_NORM + offset_count * _COMPARISON_SQUARED_NORM
+    return unit * math.sqrt(square) + metric_count * len(MOMENT_FACTORS)
 
 
 def decode_score_plan(descriptor: Descriptor) -> ScorePlan:
@@ -65,7 +73,8 @@ def decode_score_plan(descriptor: Descriptor) -> ScorePlan:
             f"its plan implies {expected}"
         )
     # The key holders' noise is calibrated to it.
-    if plan.max_norm < compute_max_score_norm(len(plan.metric_ranges), plan.unit):
+    counts = len(plan.metric_ranges), len(plan.ratio_offsets)
+    if plan.max_norm < compute_max_score_norm(*counts, plan.unit):
         raise MaskingError(f"max_norm is {plan.max_norm:g}, which the plan's words can exceed")
     return plan
 
@@ -88,6 +97,9 @@ def encode_score_words(
             d, m = a - b, a + b - 1
             moments = np.multiply(MOMENT_FACTORS, (1, d, m, d * d, m * m, d * m))
             row[: len(moments)] = moments * weight / plan.max_weight
+            if d and (offset := plan.ratio_offsets.get(name)) is not None:
+                is_much = max(a, b) + offset > plan.min_ratio * (min(a, b) + offset)
+                row[[HIGHER, MUCH_HIGHER] if d > 0 else [LOWER, MUCH_LOWER]] = 1, is_much
         elif a is None and b is None:
             row[BOTH_INVALID if any(name in metrics for metrics in pair) else ABSENT] = 1
         else:

@@ -36,7 +36,9 @@ def measure_noise_matrix(monkeypatch, round_count):
 
     monkeypatch.setattr(holder_noise, "sample_discrete_gaussian", draw_unit_vector)
     plans = (NoisePlan(budget, "a", index) for index in range(1, round_count + 1))
-    return np.array([holder_noise.draw_noise(b"", "", p, 2**24, round_count) for p in plans]) / 2**24
+    return (
+        np.array([holder_noise.draw_noise(b"", "", p, 2**24, round_count) for p in plans]) / 2**24
+    )
 
 
 @pytest.mark.parametrize("separation", [1, 3, 5, 12])

@@ -264,7 +264,7 @@ def test_shift_between_locales_only_alerts_a_secure_job(is_gradual):
 
     job = run_fleet(get_cells, settings=SECURE)
     assert_healthy(job)
-    assert "cannot confirm a regression: the devices of a job with [secure" in str(job.state.alert)
+    assert "cannot confirm a regression: a job with [secure" in str(job.state.alert)
 
 
 def test_secure_job_alerts_on_a_slow_decline():

@@ -9,6 +9,13 @@ from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.privacy.accounting import open_account
 from rookfl.core.quality.gate import list_gate_failures
+from rookfl.core.quality.masked_scores import list_paired_counts
+from rookfl.core.quality.paired_scores import (
+    DeviceReport,
+    compare_scores,
+    find_harmed_groups,
+    sum_reports,
+)
 from rookfl.core.records.quality import GroupCounts
 from rookfl.core.records.releases import Gate
 from rookfl.protocol.job_config import convert_job_config
@@ -82,7 +89,13 @@ def test_gate_refuses_a_candidate_that_fails_on_some_devices(config, account):
 
 def test_each_kind_of_missing_value_is_counted():
     valid, invalid = {"accuracy": 1.0}, {"accuracy": None}
-    pairs = [valid, {"accuracy": 0.0}], [{"accuracy": 2}, valid], [valid, {}], [invalid, {}], [{}, {}]
+    pairs = (
+        [valid, {"accuracy": 0.0}],
+        [{"accuracy": 2}, valid],
+        [valid, {}],
+        [invalid, {}],
+        [{}, {}],
+    )
     devices = [("en", pair) for count, pair in enumerate(pairs, 10) for _ in range(count)]
 
     scores = evaluate_masked(CONFIG, [*devices, ("en", None)], np.random.default_rng(0)).metrics
@@ -98,6 +111,31 @@ def test_gate_refuses_if_the_holders_minimum_pools_a_large_locale():
     assert set(evaluation.metrics["accuracy"].locales) == {"en", "other"}
     assert "min_locale_share" in list_gate_failures(Gate(), evaluation, CONFIG)[0]
     assert list_gate_failures(Gate(min_locale_share=0.2), evaluation, CONFIG) == []
+
+
+@pytest.mark.parametrize("metric", ["accuracy", "loss"])
+def test_check_has_the_counts_of_the_plain_guard(metric):
+    config = convert_job_config({"secure_aggregation": {}})
+    generator = np.random.default_rng(6)
+    values = generator.choice([0, 0.01, 0.2, 0.25, 0.9, math.nan], (600, 2))
+    devices = [("en", [{metric: a}, {metric: b}]) for a, b in values]
+    reports = [DeviceReport(("all",), compare_scores(config, scores)) for _, scores in devices]
+
+    evaluation = evaluate_masked(config, devices, generator, is_check=True)
+
+    counts, expected = list_paired_counts(evaluation), sum_reports(config, reports)["all"][metric]
+    assert counts["all"][metric][:6] == counts["locale=en"][metric][:6] == expected[:6]
+    assert counts["all"][metric][6:] == pytest.approx(expected[6:], rel=0.05)
+
+
+def test_noise_neither_fakes_nor_hides_a_harmed_locale():
+    generator = np.random.default_rng(7)
+    for change, expected in (0.0, {}), (-0.2, {"locale=sw": "accuracy"}):
+        devices = draw_devices(generator, {"en": 0, "hi": 0, "sw": change})
+        evaluation = evaluate_masked(PRIVATE_CONFIG, devices, generator, ACCOUNT, is_check=True)
+        groups = list_paired_counts(evaluation)
+        del groups["all"]
+        assert find_harmed_groups(PRIVATE_CONFIG, groups) == expected
 
 
 def test_invalid_words_give_no_result(monkeypatch):

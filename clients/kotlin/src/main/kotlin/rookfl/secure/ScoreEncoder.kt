@@ -15,11 +15,16 @@ private const val CANDIDATE_FAILED = 6
 private const val BASELINE_FAILED = 7
 private const val BOTH_INVALID = 8
 private const val ABSENT = 9
-private const val METRIC_LENGTH = 10
+// A metric with a ratio offset has 1 here, and 2 words later if the ratio exceeds `min_ratio`.
+private const val HIGHER = 10
+private const val LOWER = 11
+private const val METRIC_LENGTH = 14
 private const val MAX_SQUARED_NORM = 1.3125
 private const val SCORE_BIT_COUNT = 32
 private val SCORE_PLAN_FIELDS =
-    "task max_norm subject_digests unit max_weight metric_ranges training".split(" ").toSet()
+    "task max_norm subject_digests unit max_weight metric_ranges training ratio_offsets min_ratio"
+        .split(" ")
+        .toSet()
 
 /** Key holders count a device's evaluation of a model apart from its training of it. */
 internal fun hashScoredModel(model: JSONObject) =
@@ -41,6 +46,7 @@ internal class ScoreEncoder(
 
     private val ranges = plan.getJSONObject("metric_ranges")
     private val names = sortNames(ranges.listKeys())
+    private val ratioOffsets = plan.getJSONObject("ratio_offsets")
     private val unit = plan.getInt("unit")
     private val weight = secure.getLong("correction")
     private val maxWeight = plan.getLong("max_weight")
@@ -57,7 +63,8 @@ internal class ScoreEncoder(
         }
         checkSafety(weight in 1..maxWeight) { "correction is $weight; max_weight is $maxWeight" }
         // The key holders' noise is calibrated to it.
-        val norm = unit * sqrt(names.size * MAX_SQUARED_NORM) + names.size * MOMENT_FACTORS.size
+        val square = names.size * MAX_SQUARED_NORM + 2 * ratioOffsets.length()
+        val norm = unit * sqrt(square) + names.size * MOMENT_FACTORS.size
         checkSafety(unit > 0 && plan.getDouble("max_norm") >= norm) {
             "max_norm is ${plan.get("max_norm")}, which the plan's words can exceed"
         }
@@ -74,6 +81,12 @@ internal class ScoreEncoder(
                 val (d, m) = a - b to a + b - 1
                 for ((offset, moment) in listOf(1.0, d, m, d * d, m * m, d * m).withIndex()) {
                     values[start + offset] = MOMENT_FACTORS[offset] * moment * weight / maxWeight
+                }
+                if (d != 0.0 && ratioOffsets.has(name)) {
+                    val (low, high) = listOf(a, b).sorted().map { it + ratioOffsets.getDouble(name) }
+                    val wordIndex = start + if (d > 0) HIGHER else LOWER
+                    values[wordIndex] = 1.0
+                    if (high > plan.getDouble("min_ratio") * low) values[wordIndex + 2] = 1.0
                 }
             } else if (a == null && b == null) {
                 values[start + if (pair.any { name in it }) BOTH_INVALID else ABSENT] = 1.0
