@@ -19,7 +19,7 @@ from rookfl.aggregator.checkin.earlier_sums import EarlierSums
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
 from rookfl.aggregator.checkin.holds import HoldTimeouts
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
-from rookfl.aggregator.checkin.masking_support import check_masking_support
+from rookfl.aggregator.checkin.masking_support import check_masking_support, restrict_check_in
 from rookfl.aggregator.checkin.pacing import CheckInPacer, compute_rate_tag
 from rookfl.aggregator.checkin.replies import MemberReplies, has_prefetched
 from rookfl.aggregator.checkin.selection import CandidateService, Route
@@ -100,7 +100,7 @@ class CheckInService:
         self.fleet_sampler.record_check_in(entry_id, device_id, request)
         check_route(self._view.snapshot, entry_id, device_id, request)
         if not self._router.has_targeting(entry_id):
-            return Target(entry_id, entry_id, device_id, request)
+            return self.create_target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)
         entry = self._view.snapshot.jobs.get(entry_id)
         if job_id != entry_id and entry and entry.pending_evaluations and request.can_evaluate:
@@ -109,7 +109,11 @@ class CheckInService:
             )
             if route:
                 return Target(entry_id, entry_id, device_id, request, route)
-        return Target(entry_id, job_id, device_id, routed_request)
+        return self.create_target(entry_id, job_id, device_id, routed_request)
+
+    def create_target(self, entry_id: str, job_id: str, device_id: str, request: CheckIn) -> Target:
+        job = self._view.snapshot.jobs.get(job_id)
+        return Target(entry_id, job_id, device_id, restrict_check_in(job, request))
 
     def _list_routed_jobs(self, entry_id: str) -> list[Job]:
         job_ids = self._router.list_routed_job_ids(entry_id)

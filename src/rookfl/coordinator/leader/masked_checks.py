@@ -13,8 +13,8 @@ from rookfl.core.records.quality import EvaluatedModel, describe_version
 from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import RefusalError
+from rookfl.storage.etcd.transactions import MetadataStore
 from rookfl.storage.state.evaluations import read_evaluations
-from rookfl.storage.state.store import MetadataStore
 from rookfl.storage.state.versions import VersionIndex
 
 

@@ -26,7 +26,7 @@ from rookfl.core.rounds.routed_evaluations import (
     MAX_RETURN_SECONDS,
     are_devices_pending,
 )
-from rookfl.core.rounds.secure_rounds import rank_summed_last
+from rookfl.core.rounds.secure_rounds import limits_next_cohort, rank_summed_last
 from rookfl.core.rounds.shortage_timer import ShortageTimer
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
@@ -224,7 +224,7 @@ class CohortSelector:
         )
         if job.config.is_steered:
             candidates = self._remove_used_slots(selecting, candidates)
-        if is_evaluation or not job.is_private:
+        if not limits_next_cohort(job):
             return candidates
         # An aggregator forgets a round that has ended, which `job` may not show as published yet.
         cohorts = [await self._cohorts.load_cohort(round_) for round_ in job.live_rounds]

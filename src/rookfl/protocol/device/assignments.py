@@ -17,6 +17,8 @@ MASKED_ENCODING = "masked"
 MASKED_EXACT_ENCODING = "masked_exact"
 # A secure job needs both.
 MASKED_ENCODINGS = frozenset({MASKED_ENCODING, MASKED_EXACT_ENCODING})
+# In `CheckIn.encodings`: the device accepts `secure` together with `evaluated_models`.
+MASKED_SCORES_ENCODING = "masked_scores"
 
 
 class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
