@@ -104,6 +104,7 @@ class RoundCache:
         classes = dict(zip(members, planned.device_classes, strict=False))
         shards = dict(zip(members, planned.shard_indices, strict=True))
         task: Task
+        protocol: SumProtocol
         if evaluation := job.active_evaluation:
             task = EvaluationTask(job.config, planned.plan, classes, evaluation)
             descriptor = derive_score_descriptor(job, round_id, planned, evaluation)
