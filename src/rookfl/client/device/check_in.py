@@ -177,5 +177,7 @@ class DeviceCheckIns(DeviceDownloads):
 
     def _list_encodings(self) -> tuple[str, ...]:
         differences = [wire.DIFFERENCE_ENCODING] if self.accepts_differences else []
-        masked = [*sorted(wire.MASKED_ENCODINGS), wire.MASKED_SCORES_ENCODING] if self._secure else []
+        masked = (
+            [*sorted(wire.MASKED_ENCODINGS), wire.MASKED_SCORES_ENCODING] if self._secure else []
+        )
         return *CODE_BITS, *differences, *masked
