@@ -2,11 +2,13 @@
 
 import asyncio
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from rookfl.core.settings.privacy import PrivacyConfig
+from testkit.guides import run_guide
 from testkit.jobs import Job
 from testkit.operations import delete_job
 from testkit.secure_jobs import MODEL, SIZE, create_secure_config, lose_sum, wait_for_blocked_reason
@@ -38,6 +40,12 @@ async def publish_zeros(job, version, killed_name=None):
 async def start_holder(cluster, name):
     await asyncio.to_thread(cluster.start_node, name)
     await asyncio.to_thread(cluster.wait_until_ready)
+
+
+def test_guide_goes_from_a_plan_to_a_statement(tmp_path):
+    output = run_guide(Path(__file__).parents[3] / "docs/privacy.md", tmp_path).stdout
+    assert "at epsilon 500 and delta 1e-10" in output
+    assert "also holds against the training servers" in output
 
 
 async def test_mean_has_the_updates_and_the_noise_of_both_pairs(cluster, transport):
