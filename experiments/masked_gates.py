@@ -1,4 +1,4 @@
-"""How often a gate passes on masked scores, with and without noise (journal/masked-evaluations.md)."""
+"""How often a gate passes on masked or noised scores (journal/masked-evaluations.md)."""
 
 import numpy as np
 
