@@ -44,7 +44,8 @@ async def start_holder(cluster, name):
 
 def test_guide_goes_from_a_plan_to_a_statement(tmp_path):
     output = run_guide(Path(__file__).parents[3] / "docs/privacy.md", tmp_path).stdout
-    assert "at epsilon 500 and delta 1e-10" in output
+    assert "serves release 1 (version 3 of job keyboard, staged at 25%)" in output
+    assert "3 re-derived" in output
     assert "also holds against the training servers" in output
 
 

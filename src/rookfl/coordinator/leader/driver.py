@@ -102,7 +102,7 @@ class JobDriver:
         self._training = TrainingTask(
             view, writer, replicator, budgets, self._classifier, self._preparer, select_protocol
         )
-        self._evaluation = EvaluationTask(view, writer, deriver.reducer)
+        self._evaluation = EvaluationTask(view, writer, deriver)
         self._scores = ScoreCollector(view, transport, writer, replicator, task_group)
         self._background_tasks: list[asyncio.Task[None]] = []
         self._blocked_since = math.inf

@@ -1,0 +1,49 @@
+# Evaluations, gates and the guard on masked sums
+
+## Problem
+
+A secure job refused evaluations, because a plain evaluation keeps each device's scores until the close. So it had no gate, and its guard could only alert.
+
+## Groups
+
+| Option | Verdict |
+|---|---|
+| One-hot positions in one vector | Servers know each device's group, and could make a group of one. Holders would not notice. |
+| **A slice per locale** | Chosen. Holders already enforce a minimum per slice, and a device's noise bound is that of one group. |
+| Slices for app versions and links too | Overlapping groups can be subtracted, and their product has too few devices. Not built, so a gate tests only locales. |
+
+One slice below the minimum loses the round. A locale therefore gets its own if its expected reports exceed the minimum by three standard deviations, and each retry quadruples that.
+
+## Words
+
+A device sends the difference d and the centred sum m of its two values, whose joint norm is at most 1, and their squares for the intervals. Clipping d would lower the noise, but a gate would
+then miss large harm on few devices. The price is that the noise is proportional to the metric's range: the default range of the loss, 0 to 100, is useless with privacy.
+
+Weights must be known before the close, so they are the training's inverse completion rates. The slices are then weighted by their invitations. A round's own dropout within a locale is not corrected.
+
+A device is in one sum per evaluated model, as in training. Per pair of models would be kinder to small fleets, but two comparisons with one candidate could then be subtracted.
+
+## The budget
+
+With the default separation a device is in one sum of the whole job, so an evaluation of other devices can use the whole budget at no cost to training. Otherwise evaluations have a fifth of rho,
+which adds 12% to the training's noise, and each device is in one. Counting an evaluation as one of a device's participations would cost nothing, but a small fleet would have no device left for its last gate.
+
+`python -m experiments.masked_gates`: gates passed of 100, with the default tolerance of 2%, 6,000 invited in 8 locales, 40% dropout, and epsilon 5 at delta 1e-10.
+
+| Job | Standard error, points | Equal | 1 point better | 2 points worse | One locale 5 points worse |
+|---|---|---|---|---|---|
+| No noise | 0.13 | 93 | 100 | 0 | 0 |
+| One participation | 0.29 | 86 | 100 | 0 | 0 |
+| Four participations | 0.50 | 2 | 27 | 0 | 0 |
+
+So a job with repeated participation needs a larger cohort or tolerance, or a clearly better model. Those trials have equal weights; real ones add up to twice the noise.
+
+The leader does not know who has evaluated, so such a device works in vain if it is invited again, in an exclusive budget also to train. That is 0.5% of a fleet of 760,000 per evaluation.
+
+## The guard
+
+A plain check samples devices beside the rounds. A masked one needs the holders' minimum of 1,000 devices and an attempt of its own, so it is an evaluation round, whose words also count the
+devices that are worse and much worse. The verdict is the plain guard's code. A periodic check would cost every secure job a twentieth of its rounds, so only a rise of a mean starts one, and its
+alert stands until the check ends. A private job has no means. It gets periodic checks if it sets `regression_guard = "pause"`.
+
+Slow harm that raises no mean is therefore not found in a secure job without privacy.
