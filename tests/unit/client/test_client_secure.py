@@ -95,7 +95,7 @@ async def test_upload_is_the_masked_weighted_delta_and_has_no_metrics_header():
         (create_assignment(counts=(0, None, None, 0)), "at least 3"),
         (create_assignment(attempt=replace(ATTEMPT, round_id=6)), "differs from the assignment"),
         (create_assignment(attempt=replace(ATTEMPT, job_id="x")), "differs from the assignment"),
-        (replace(ASSIGNMENT, evaluated_models=(MODEL,)), "no evaluation rounds"),
+        (replace(ASSIGNMENT, evaluated_models=(MODEL,)), "plan is invalid"),
         (replace(ASSIGNMENT, secure=replace(ASSIGNMENT.secure, slice_index=1)), "slice_index"),
         (replace(ASSIGNMENT, training=TRAINING | {"learning_rate": 0.0}), "'learning_rate'"),
         (replace(ASSIGNMENT, training=TRAINING | {"max_step_count": 0}), "'max_step_count'"),
