@@ -15,7 +15,7 @@ def create_coefficients(scales, decays):
 
 
 def compute_error(coefficients, separation, retention):
-    """Return the RMS noise of a sum that keeps `retention` of itself per round, at equal epsilon."""
+    """Return the RMS noise of a sum that decays by `retention` per round, at one epsilon."""
     impulse = np.eye(ROUND_COUNT)[0]
     pattern = np.arange(ROUND_COUNT) % separation == 0
     sensitivity = np.linalg.norm(toeplitz(coefficients, impulse) @ pattern)
