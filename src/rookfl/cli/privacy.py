@@ -40,7 +40,7 @@ def print_plan(
     import msgspec
 
     from rookfl.core.config import MAX_COHORT_SIZE
-    from rookfl.core.privacy.budget_plans import RELATIVE_NOISE_LEVELS, BudgetRequest, plan_budget
+    from rookfl.core.rounds.privacy_plans import RELATIVE_NOISE_LEVELS, BudgetRequest, plan_budget
     from rookfl.core.settings.privacy import PrivacyConfig
 
     if not 0.01 <= completion_rate <= 1:

@@ -14,11 +14,11 @@ from rookfl.cli.common.options import CommandError
 from rookfl.cli.main import app
 from rookfl.core.masking.noise_plans import NoiseBudget, NoisePlan, NoiseSeries
 from rookfl.core.privacy import accounting, holder_noise
-from rookfl.core.privacy.budget_plans import BudgetRequest, SmallFleetError, plan_budget
 from rookfl.core.privacy.statements import NoGuaranteeError, create_statement
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.provenance import Provenance, extend_provenance
 from rookfl.core.records.releases import Release, ReleasedModel
+from rookfl.core.rounds.privacy_plans import BudgetRequest, SmallFleetError, plan_budget
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.job_config import convert_job_config
 
