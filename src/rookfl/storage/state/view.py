@@ -27,6 +27,7 @@ from rookfl.storage.state.events import SnapshotEvents
 from rookfl.storage.state.liveness import ClusterClock
 from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.membership import HeartbeatReader, create_membership
+from rookfl.storage.state.read_schedule import ReadSchedule, Urgency
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import Changes, StateReplica
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
@@ -36,9 +37,6 @@ logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.05
 _MAX_POLL_SECONDS = 0.25
-_MIN_DEVICE_READ_INTERVAL_SECONDS = 0.05
-# Reads that can wait get one transaction per `poll_seconds`, after a burst of this many.
-_DEFERRABLE_BURST_COUNT = 8
 
 TransactionRunner = Callable[[Transaction], Awaitable[Snapshot]]
 CommitInterceptor = Callable[[Transaction, TransactionRunner], Awaitable[Snapshot]]
@@ -85,8 +83,7 @@ class ClusterView:
         self._read_requested = asyncio.Event()
         self._read_timer: asyncio.TimerHandle | None = None
         self._read_due_at = 0.0
-        # The time at which the deferrable reads so far will have regained their whole burst.
-        self._burst_refilled_at = 0.0
+        self._read_schedule = ReadSchedule(node.role != "coordinator", self.poll_seconds)
         self._started_count = 0
         self._started_at = 0.0
         self._snapshot_number = 0
@@ -159,9 +156,7 @@ class ClusterView:
 
     async def read(self) -> Snapshot:
         """Return a snapshot from a transaction that starts after this call. Callers share it."""
-        if self.node.role == "coordinator":
-            self.request_read()
-        return await self.read_since(self._started_count)
+        return await self._wait_for_read(self._started_count, Urgency.ORDINARY)
 
     @property
     def transaction_count(self) -> int:
@@ -170,27 +165,28 @@ class ClusterView:
     async def read_since(self, transaction_count: int, is_deferrable: bool = False) -> Snapshot:
         """Like a `read` that began when `self.transaction_count` had this value.
 
-        Transactions are spaced, so that a stream of devices does not cause a stream of them.
+        Unless `is_deferrable`, it does not wait longer while etcd is congested.
         """
+        urgency = Urgency.DEFERRABLE if is_deferrable else Urgency.URGENT
+        return await self._wait_for_read(transaction_count, urgency)
+
+    async def _wait_for_read(self, transaction_count: int, urgency: Urgency) -> Snapshot:
         while self._snapshot_number <= transaction_count:
             self.check_connection()
             if self._started_count <= transaction_count:
-                self._schedule_read(is_deferrable)
+                self._schedule_read(urgency)
             await self.events.changed.wait()
         return self.snapshot
 
-    def _schedule_read(self, is_deferrable: bool = False) -> None:
-        due_at = self._started_at + _MIN_DEVICE_READ_INTERVAL_SECONDS
-        if self._read_timer is not None:
-            if is_deferrable or self._read_due_at <= due_at:
+    def _schedule_read(self, urgency: Urgency = Urgency.URGENT) -> None:
+        if self._read_timer and urgency is Urgency.DEFERRABLE:
+            return
+        loop = asyncio.get_running_loop()
+        due_at = self._read_schedule.plan_read(urgency, self._started_at, loop.time())
+        if self._read_timer:
+            if self._read_due_at <= due_at:
                 return
             self._read_timer.cancel()
-        loop = asyncio.get_running_loop()
-        if is_deferrable:
-            now, burst_seconds = loop.time(), _DEFERRABLE_BURST_COUNT * self.poll_seconds
-            refilled_at = min(max(self._burst_refilled_at, now), now + burst_seconds)
-            self._burst_refilled_at = refilled_at + self.poll_seconds
-            due_at = max(due_at, self._burst_refilled_at - burst_seconds)
         self._read_due_at, self._read_timer = due_at, loop.call_at(due_at, self.request_read)
 
     async def read_job(self, job_id: str) -> Job:
@@ -262,6 +258,7 @@ class ClusterView:
         names = self._heartbeats.select_names(self.snapshot, now)
         snapshot, _ = await self._run_transaction(Transaction((), expected, puts), names)
         self._snapshot_number = self._started_count
+        self._read_schedule.observe_duration(asyncio.get_running_loop().time() - now)
         self._publish_snapshot(snapshot)
 
     async def _run_transaction(
