@@ -19,10 +19,13 @@ from rookfl.node.certificate_reload import watch_tls_files
 from rookfl.node.config import ListenerConfig, TlsConfig
 from rookfl.node.listener import BACKLOG, open_listener
 from rookfl.system.retransmission import limit_retransmission_timeout
+from rookfl.system.tcp_info import count_queued_connections
 
 _ACCEPTS_PER_TURN = 32
 # The accept queue is first in, first out. In a longer one every client would time out in a burst.
 _TLS_BACKLOG = 512
+# A listener for first contacts refuses the connections beyond this length of its accept queue.
+_MAX_QUEUED_COUNT = _TLS_BACKLOG // 2
 _PAUSE_SECONDS = 0.01
 # After these errors the connection stays in the accept queue, so the listener stays readable.
 _EXHAUSTION_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
@@ -106,6 +109,8 @@ class Acceptor:
             return
         # The event loop's own server accepts one connection per iteration, too few under load.
         try:
+            if self._serves_first_contacts:
+                self._shed_queued_connections()
             for _ in range(_TLS_BACKLOG if is_full else _ACCEPTS_PER_TURN):
                 if self._table.must_defer_stream():
                     # The connection waits in the kernel's queue, where it needs no descriptor.
@@ -125,6 +130,14 @@ class Acceptor:
         except OSError as error:
             if error.errno in _EXHAUSTION_ERRORS:
                 self._pause_accepting()
+
+    def _shed_queued_connections(self) -> None:
+        """A loop that lacks CPU time accepts too slowly to fill the handshake queue."""
+        excess_count = count_queued_connections(self._listener) - _MAX_QUEUED_COUNT
+        # An early close would make a client retry at once, so the kernel drops the rest.
+        free_count = int(self._max_shed_count) - len(self._shed_connections)
+        for _ in range(min(excess_count, free_count)):
+            self._shed_connection(self._listener.accept()[0])
 
     def _shed_connection(self, connection: socket.socket) -> None:
         """The kernel would drop the excess without regard to priority."""

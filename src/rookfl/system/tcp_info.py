@@ -5,6 +5,7 @@ import struct
 import sys
 
 # The fields of `struct tcp_info`.
+_UNACKED = struct.Struct("24xI")
 _LAST_DATA_RECV_MILLISECONDS = struct.Struct("52xI")
 _RTT_MICROSECONDS = struct.Struct("68xI")
 _BYTES_ACKED = struct.Struct("120xQ")
@@ -23,6 +24,11 @@ def read_acknowledged_size(connection: socket.socket) -> int:
 def read_round_trip_seconds(connection: socket.socket) -> float | None:
     """Return the kernel's estimate, or None if it has none."""
     return _read_field(connection, _RTT_MICROSECONDS) / 1e6 or None
+
+
+def count_queued_connections(listener: socket.socket) -> int:
+    """Return the length of the accept queue, or 0 if that is unknown."""
+    return _read_field(listener, _UNACKED)
 
 
 def _read_field(connection: socket.socket, field: struct.Struct) -> int:
