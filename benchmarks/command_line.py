@@ -17,6 +17,12 @@ FULL_PARAMETER_COUNT = 2_097_152
 _Settings = TypeVar("_Settings")
 JobOption = Annotated[str, typer.Option("--job", help="Keys of a job file.")]
 ScenarioOption = Annotated[str, typer.Option("--scenario", help="Keys of a scenario file.")]
+StoredStateOption = Annotated[
+    bool,
+    typer.Option(
+        "--stored-state/--new-phones", help="Whether arriving phones have kept their slots."
+    ),
+]
 CdnOption = Annotated[bool, typer.Option("--cdn", help="Serve downloads through nginx.")]
 
 

@@ -27,9 +27,11 @@ from threadpoolctl import threadpool_limits
 from benchmarks.command_line import (
     DEFAULT_AGGREGATOR_COUNT,
     DEFAULT_LOAD_PROCESS_COUNT,
+    DEFAULT_SELECTOR_COUNT,
     CdnOption,
     JobOption,
     ScenarioOption,
+    StoredStateOption,
     parse_settings,
     report_summary,
 )
@@ -131,10 +133,8 @@ def run_benchmark(
     ] = DEFAULT_LOAD_PROCESS_COUNT,
     preset: Preset = "large",
     use_cdn: CdnOption = False,
-    selector_count: Annotated[int, typer.Option(min=0)] = DEFAULT_AGGREGATOR_COUNT,
-    has_stored_state: Annotated[
-        bool, typer.Option("--stored-state", help="The storm's phones have kept the job's slots.")
-    ] = False,
+    selector_count: Annotated[int, typer.Option(min=0)] = DEFAULT_SELECTOR_COUNT,
+    has_stored_state: StoredStateOption = True,
     job_settings: JobOption = "",
     scenario_settings: ScenarioOption = "",
 ) -> None:

@@ -13,6 +13,7 @@ from rookfl.client import HttpTransport
 from rookfl.protocol.device import DIFFERENCE_ENCODING
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.tensors import encode_tensors
+from testkit.check_in_conformance import CHECK_IN_SCENARIO_FAULTS, check_second_check_in
 from testkit.clusters import start_cluster
 from testkit.device_process import start_device_process
 from testkit.fault_proxy import FaultProxy
@@ -62,6 +63,7 @@ SCENARIO_FAULTS = {
     "lost_replies": [("check_in", "drop_reply"), ("upload", "drop_reply")],
     "failed_speed_test": [("speed_test", "bad_gateway")],
     **CDN_SCENARIO_FAULTS,
+    **CHECK_IN_SCENARIO_FAULTS,
     "several_jobs": [],
     "stale_prefetch": [],
     "difference": [],
@@ -260,6 +262,8 @@ async def run_scenario(job, command, name):
         size = sum(item.reply_size for item in downloads if item.start_time < upload_time)
         file_size = len(encode_quantized(MODEL, encoding))
         assert size < 1.5 * file_size, "the prefetched file was not used"
+    if name in CHECK_IN_SCENARIO_FAULTS:
+        return check_second_check_in(proxy, name)
     if has_cdn:
         return check_cdn_requests(proxy, name)
     if name in DIFFERENCE_SCENARIOS and not is_declared:

@@ -13,6 +13,7 @@ from aiohttp import web
 
 from rookfl.protocol.cdn import create_file_cipher
 from rookfl.protocol.device import CDN_FILE_PATH, SPEED_TEST_PATH
+from testkit.check_in_conformance import CHECK_IN_SCENARIO_FAULTS, RATE, RATE_PATH, answer_check_in
 from testkit.waiting import wait_until
 
 REQUEST_KINDS = {"POST": "check_in", "PUT": "upload", "DELETE": "abort"}
@@ -33,6 +34,16 @@ async def iterate_slowly(body):
         yield body[start : start + size]
 
 
+async def read_body(reply, held_response):
+    """Pass the keepalives of a held reply on."""
+    content = b""
+    async for chunk in reply.content.iter_any():
+        content += chunk
+        if held_response is not None and content.isspace():
+            await held_response.write(chunk)
+    return content
+
+
 @dataclass
 class Exchange:
     kind: str
@@ -47,6 +58,8 @@ class Exchange:
 def classify_request(request):
     if request.path == SPEED_TEST_PATH:
         return "speed_test"
+    if request.path == RATE_PATH:
+        return "rate"
     if request.path.startswith(_CDN_PREFIX):
         return "cdn"
     return "download" if "/models/" in request.path else REQUEST_KINDS.get(request.method)
@@ -122,6 +135,10 @@ class FaultProxy:
         url = self._upstream_urls[index] + request.path_qs
         headers = request.headers.copy()
         key = None
+        if exchange.kind == "rate":
+            return web.json_response(RATE)
+        if fault in CHECK_IN_SCENARIO_FAULTS:
+            return await answer_check_in(exchange, fault, self.urls[index - 1])
         if exchange.kind == "cdn":
             url, key, headers["Authorization"] = self._cdn_files[request.path]
         match fault:
@@ -173,7 +190,11 @@ class FaultProxy:
                 await self.kill_aggregator(request)
         options = {"headers": select_headers(headers), "data": body or None}
         async with self._session.request(request.method, url, **options) as reply:
-            content = await reply.read()
+            held = None
+            if "Transfer-Encoding" in reply.headers:
+                held = web.StreamResponse(headers=select_headers(reply.headers))
+                await held.prepare(request)
+            content = await read_body(reply, held)
         exchange.reply_size = len(content)
         if reply.content_type == "application/json":
             exchange.reply = json.loads(content)
@@ -192,6 +213,9 @@ class FaultProxy:
                 response.content_length = len(content)
                 await response.prepare(request)
                 return await response.write(content[: len(content) // 2])
+        if held is not None:
+            await held.write_eof(content)
+            return held
         return web.Response(body=content, **head)
 
     def _rewrite_message(self, content, request):

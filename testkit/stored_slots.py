@@ -9,6 +9,14 @@ from rookfl.storage.state.job_records import load_job
 from rookfl.system.serialization.config_files import read_secret
 from testkit.operations import connect_store
 
+# A settled job has 1.25 slots per member in each round of 8 s.
+_SLOT_SECONDS_PER_MEMBER = 8 / 1.25
+
+
+def estimate_period(scenario, config):
+    """Return the period that the job would have had with this fleet on an earlier day."""
+    return _SLOT_SECONDS_PER_MEMBER * scenario.available_count / config.cohort_size
+
 
 async def read_stored_slots(cluster, job_id, period_seconds=None):
     """Return a `Target.stored_slots`. The default period is the one that the job has now."""

@@ -33,6 +33,7 @@ from benchmarks.command_line import (
     CdnOption,
     JobOption,
     ScenarioOption,
+    StoredStateOption,
     parse_settings,
     report_summary,
 )
@@ -49,14 +50,12 @@ from testkit.clusters import create_operator, start_cluster, verify_history
 from testkit.job_configs import ROUND_TIMEOUT_SECONDS
 from testkit.load.load_meter import LoadMeter
 from testkit.load.server_meter import ServerMeter
-from testkit.stored_slots import read_stored_slots
+from testkit.stored_slots import estimate_period, read_stored_slots
 from tests.programs import extend_search_path
 
 _JOB_ID = "model"
 # The cohorts of the first rounds are invited together.
 _WARMUP_COUNT = 3
-# A settled job has 1.25 slots per member in each round of 8 s.
-_SLOT_SECONDS_PER_MEMBER = 8 / 1.25
 _SMALL_FLEET = {"available_count": 100_000, "ramp_up_seconds": 37.5, "session_seconds": 450}
 _TRAFFIC_COUNTERS = (
     "connection_count",
@@ -183,9 +182,7 @@ def run_benchmark(
     ] = True,
     has_small_fleet: Annotated[bool, typer.Option("--small-fleet")] = False,
     selector_count: Annotated[int, typer.Option(min=0)] = DEFAULT_SELECTOR_COUNT,
-    has_stored_state: Annotated[
-        bool, typer.Option("--stored-state", help="Each phone has its slots of an earlier day.")
-    ] = False,
+    has_stored_state: StoredStateOption = True,
     use_cdn: CdnOption = False,
     job_settings: JobOption = "",
     scenario_settings: ScenarioOption = "",
@@ -199,7 +196,7 @@ def run_benchmark(
     model = create_model(preset, scenario.seed)
     period_seconds = None
     if has_stored_state:
-        period_seconds = _SLOT_SECONDS_PER_MEMBER * scenario.available_count / config.cohort_size
+        period_seconds = estimate_period(scenario, config)
     with start_cluster(
         aggregator_count, use_tls=True, use_cdn=use_cdn, selector_count=selector_count
     ) as cluster:

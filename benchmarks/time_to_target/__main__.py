@@ -8,6 +8,7 @@ The clock starts with the phones. The last line is JSON. `hosts` does the same o
 import asyncio
 import bisect
 import time
+from dataclasses import replace
 from typing import Annotated
 
 import msgspec
@@ -16,9 +17,11 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.command_line import (
     DEFAULT_LOAD_PROCESS_COUNT,
+    DEFAULT_SELECTOR_COUNT,
     FULL_PARAMETER_COUNT,
     JobOption,
     ScenarioOption,
+    StoredStateOption,
     parse_settings,
     report_summary,
 )
@@ -33,10 +36,11 @@ from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
 from testkit.clusters import CORES, create_operator, start_cluster
 from testkit.load.load_meter import LoadMeter
+from testkit.stored_slots import estimate_period, read_stored_slots
 
 _SAMPLE_SECONDS = 0.5
-# The TLS handshakes of the fleet's ramp-up saturate the event loops of 8 aggregators.
-_DEFAULT_AGGREGATOR_COUNT = max(3, min(16, len(CORES) // 2))
+# A job of the default size is assigned this many.
+_DEFAULT_AGGREGATOR_COUNT = max(3, min(12, len(CORES) // 2))
 
 
 async def sample_phone_bytes(simulation, start_unix_time, samples):
@@ -47,15 +51,18 @@ async def sample_phone_bytes(simulation, start_unix_time, samples):
         await asyncio.sleep(_SAMPLE_SECONDS)
 
 
-async def measure_job(cluster, config, scenario, process_count, max_version):
+async def measure_job(cluster, config, scenario, process_count, max_version, has_stored_state):
     model = encode_tensors(create_model("small", scenario.seed))
     token_key = cluster.enrollment_key if config.secure_aggregation else cluster.device_key
     target = Target(cluster.device_urls, JOB_ID, token_key, cluster.ca_file)
-    simulation, samples = Simulation(scenario, target, process_count), []
-    load_meter = LoadMeter(simulation.get_process_ids)
     async with HttpTransport(cluster.ca_file) as transport:
         operator = create_operator(cluster, transport)
         await operator.create_job(JOB_ID, config, model)
+        if has_stored_state:
+            slots = await read_stored_slots(cluster, JOB_ID, estimate_period(scenario, config))
+            target = replace(target, stored_slots=slots)
+        simulation, samples = Simulation(scenario, target, process_count), []
+        load_meter = LoadMeter(simulation.get_process_ids)
         start_time = time.time()
         async with asyncio.TaskGroup() as tasks:
             background = [
@@ -81,7 +88,8 @@ async def measure_job(cluster, config, scenario, process_count, max_version):
 def run_benchmark(
     seed: int = 1,
     aggregator_count: Annotated[int, typer.Option(min=2)] = _DEFAULT_AGGREGATOR_COUNT,
-    selector_count: Annotated[int, typer.Option(min=0)] = 0,
+    selector_count: Annotated[int, typer.Option(min=0)] = DEFAULT_SELECTOR_COUNT,
+    has_stored_state: StoredStateOption = True,
     process_count: Annotated[int, typer.Option(min=1)] = DEFAULT_LOAD_PROCESS_COUNT,
     max_version: Annotated[int, typer.Option(min=1, help="Give up after this version.")] = 60,
     is_secure: Annotated[
@@ -104,7 +112,9 @@ def run_benchmark(
         use_key_holders=use_key_holders,
         selector_count=selector_count,
     ) as cluster:
-        summary = asyncio.run(measure_job(cluster, config, scenario, process_count, max_version))
+        summary = asyncio.run(
+            measure_job(cluster, config, scenario, process_count, max_version, has_stored_state)
+        )
     report_summary(summary)
 
 

@@ -5,11 +5,13 @@ import { ENCODINGS, decodeModel, encodeUpdate } from "./encodings.mjs";
 import { Prefetcher } from "./prefetch.mjs";
 import { DeviceRefusal, checkSafety } from "./secure/descriptor.mjs";
 import { encodeSlice } from "./secure/slices.mjs";
+import { createSlotState, waitForSlot } from "./slots.mjs";
 import {
   RequestError,
   Transport,
   checkStatus,
   getMonotonicSeconds,
+  readHeldReply,
   sleepSeconds,
 } from "./transport.mjs";
 import { overrideSettings, planFullWork, planWork } from "./work_plan.mjs";
@@ -22,6 +24,7 @@ const UPLOAD_TIMEOUT_SECONDS = 30;
 const STATUS_GRACE_SECONDS = 60;
 // After this long without a reply, no round waits for a candidate or an invited device.
 const AWAITED_SECONDS = 60;
+const HOLD_SECONDS = 50;
 const CONTROL_PREFIX = "rookfl.control/";
 const SCORES_UPDATE_ID = "0".repeat(32);
 // These refusals end one round. Any other one would recur in the next round, so it is thrown.
@@ -109,6 +112,8 @@ export class DeviceClient {
   #linkSpeeds;
   #followsPlan;
   #secureDevice;
+  // False from a timeout until the wait ends, because a proxy may buffer held responses.
+  #allowsHold = true;
 
   /** Save `client.state` for each job, and pass it as `state` after the app restarts. */
   constructor({ entryUrls, jobId, token, state, secureDevice, ...profile }) {
@@ -146,7 +151,7 @@ export class DeviceClient {
     for (let assignment; (assignment = await this.waitForAssignment());) {
       const retryTime = drawRetryTime(assignment.retry);
       yield await this.runRound(assignment, train);
-      await sleepSeconds(retryTime - getMonotonicSeconds());
+      if (!this.state.slots) await sleepSeconds(retryTime - getMonotonicSeconds());
     }
   }
 
@@ -156,21 +161,26 @@ export class DeviceClient {
    */
   async waitForAssignment() {
     for (;;) {
+      const jobIds = [this.#jobId, ...this.#profile.other_job_ids];
+      const origin = await waitForSlot(this.state.slots, jobIds, this.#transport.cdn);
       const { highest_version, completed_round_id, routed_round_ids } = this.state;
-      const body = JSON.stringify({
+      const message = {
         ...this.#profile,
         app_version: this.#appVersion,
         ...{ highest_version, completed_round_id, routed_round_ids },
         ...this.#prefetcher.getCheckInFields((invitation) => this.#getTrainingReport(invitation)),
-      });
-      const request = { method: "POST", headers: { "Content-Type": "application/json" }, body };
+      };
       let reply;
       try {
-        reply = await this.#sendCheckIn(request);
+        reply = await this.#sendCheckIn(origin, message);
       } catch (error) {
         if (error.code !== "job_finished") throw error;
         this.checkInSeconds = error.checkInSeconds;
         return null;
+      }
+      if (["assigned", "rejected"].includes(reply.status)) {
+        this.state.slots = createSlotState(reply, jobIds);
+        this.#allowsHold = true;
       }
       if (reply.status === "assigned") {
         this.#linkSpeeds = this.#prefetcher.endInvitation();
@@ -178,7 +188,8 @@ export class DeviceClient {
       }
       if (reply.status === "invited" && (await this.#prefetcher.followInvitation(reply))) continue;
       if (reply.status === "rejected") this.#prefetcher.endInvitation();
-      if (reply.retry) await sleepSeconds(drawRetryTime(reply.retry) - getMonotonicSeconds());
+      if (reply.retry && !reply.slots?.length)
+        await sleepSeconds(drawRetryTime(reply.retry) - getMonotonicSeconds());
     }
   }
 
@@ -363,11 +374,23 @@ export class DeviceClient {
     this.state.highest_version = version;
   }
 
-  #sendCheckIn(request) {
+  #sendCheckIn(origin, message) {
     const transport = this.#transport;
-    const entryUrl = transport.getEntryUrl(`${this.#jobPath}/check-in`);
+    const entryUrl = transport.getEntryUrl(`${origin}${this.#jobPath}/check-in`);
+    const headers = { "Content-Type": "application/json" };
+    const readBody = (response, resetTimeout) => {
+      // Until its body ends, a held response stands for `pending`.
+      transport.awaitedEndTime = getMonotonicSeconds() + AWAITED_SECONDS;
+      return readHeldReply(response, resetTimeout);
+    };
     return transport.retryRequest(entryUrl, Infinity, async (url) => {
-      const reply = checkStatus(await transport.sendRequest(url, request), CHECK_IN_STATUSES);
+      const body = JSON.stringify({ ...message, hold_seconds: this.#allowsHold ? HOLD_SECONDS : 0 });
+      const request = { method: "POST", headers, body, readBody };
+      const reply = await transport.sendRequest(url, request).catch((error) => {
+        if (error.code === "timeout") this.#allowsHold = false;
+        throw error;
+      });
+      checkStatus(reply, CHECK_IN_STATUSES);
       if (reply.status === "assigned" && reply.job_id === this.#jobId)
         this.#recordVersion(reply.model.version);
       transport.preferredOrigin = reply.status === "rejected" ? null : new URL(url).origin;

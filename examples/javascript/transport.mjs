@@ -40,6 +40,16 @@ async function readError(response) {
   return new RequestError({ code: "http_error", message, retryable: true }, delaySeconds, status);
 }
 
+/** Reads a reply that white space may precede. An error after the head has only its body. */
+export async function readHeldReply(response, resetTimeout) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  for (let chunk; !(chunk = await reader.read()).done; resetTimeout()) text += chunk.value;
+  const reply = JSON.parse(text);
+  if (typeof reply?.retryable === "boolean") throw new RequestError(reply);
+  return reply;
+}
+
 /** A proxy can answer with status 200 and JSON of its own. */
 export function checkStatus(reply, statuses) {
   if (statuses.includes(reply?.status)) return reply;

@@ -63,6 +63,7 @@ async def run_aggregator(config: AggregatorConfig, role: Role = "aggregator") ->
 
         def report_overload() -> None:
             monitoring.overload_seconds += 1
+            aggregator.check_ins.candidates.record_overload()
 
         kernels = (
             compile_kernels,

@@ -33,7 +33,7 @@ _CHECK_IN_REPLY_TYPE = cast(type[CheckInReply], CheckInReply)
 
 
 class CheckInSender:
-    __slots__ = ("_client", "awaited_until", "backoff_seconds")
+    __slots__ = ("_client", "allows_hold", "awaited_until", "backoff_seconds")
 
     def __init__(self, client: FailoverClient) -> None:
         self._client = client
@@ -41,6 +41,8 @@ class CheckInSender:
         self.awaited_until = -math.inf
         # The longest delay after the next check-in that times out. A reply resets it.
         self.backoff_seconds = 0.0
+        # False from a timeout until the wait ends, because a proxy may buffer held responses.
+        self.allows_hold = True
 
     async def send_check_in(self, url: str, body: bytes, is_invited: bool) -> CheckInReply:
         headers = {"Content-Type": "application/json"}
@@ -60,12 +62,14 @@ class CheckInSender:
         except TransportError as error:
             is_timeout = time.monotonic() - started_at >= _MIN_TIMEOUT_SECONDS
             if is_timeout and not isinstance(error, DeadNodeError):
+                self.allows_hold = False
                 if is_invited or started_at < self.awaited_until:
                     self.backoff_seconds = min(self.backoff_seconds, _MAX_INVITED_BACKOFF_SECONDS)
                 elif isinstance(error, HandshakeClosedError):
                     self.backoff_seconds = max(self.backoff_seconds, _REFUSED_BACKOFF_SECONDS)
                 self._increase_backoff(error)
             raise
+        self.allows_hold |= isinstance(reply, wire.Assignment | wire.Rejection)
         # A redirect lasts for one round, so a node that has recovered gets its devices back.
         if isinstance(reply, wire.Rejection):
             self._client.preferred_origin = None

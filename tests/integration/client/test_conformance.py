@@ -24,6 +24,7 @@ from tests.programs import build_kotlin_client, require_program
 VECTOR_FILE = ROOT_DIRECTORY / "clients/vectors.json"
 VECTORS = json.loads(VECTOR_FILE.read_text())
 SAMPLING_FILE = ROOT_DIRECTORY / "clients/sampling_vectors.json"
+SLOT_FILE = ROOT_DIRECTORY / "clients/slot_vectors.json"
 WORK_PLAN_FILE = ROOT_DIRECTORY / "clients/work_plan_vectors.json"
 
 
@@ -40,6 +41,16 @@ def test_javascript_matches_the_integer_vectors():
     program = Path(__file__).with_name("check_vectors.mjs")
     names = read_output_lines(require_program("node"), program, VECTOR_FILE)
     assert names == [vector["name"] for vector in VECTORS if vector["encoding"] != "float16"]
+
+
+@pytest.mark.parametrize("language", ["javascript", "kotlin"])
+def test_client_matches_the_slot_vectors(language):
+    if language == "kotlin":
+        command = [*build_kotlin_client(), "rookfl.CheckSlotsKt"]
+    else:
+        command = [require_program("node"), Path(__file__).with_name("check_slots.mjs")]
+    expected = [vector["key"] for vector in json.loads(SLOT_FILE.read_text())]
+    assert read_output_lines(*command, SLOT_FILE) == expected
 
 
 def test_kotlin_matches_the_vectors():

@@ -28,6 +28,7 @@ from rookfl.aggregator.redirects import DeviceRedirector
 from rookfl.aggregator.scoring import ScoringService
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.core.devices.readiness import MemberStatus
+from rookfl.core.devices.slots import Slots
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
 from rookfl.node.routing import JobRouter, check_route, is_outside_sample, matches_check_in
@@ -45,6 +46,8 @@ from rookfl.protocol.errors import JobFinishedError
 from rookfl.storage.state.view import ClusterView
 
 _NEW_REQUEST = RequestState()
+# No rule reads the slots of an invited round's member.
+_UNREAD_SLOTS = Slots(0.0, 0.0, 0.0)
 _EXCLUDED_DEVICE = DeviceState(is_excluded=True)
 # Only the job's own aggregators perform these. Any node performs the others.
 _PLACED_ACTIONS = (Action.HOLD_CANDIDATE, Action.SCORE, Action.INVITE, Action.ASSIGN)
@@ -162,6 +165,8 @@ class CheckInService:
                 pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
                 if stratum := members.get(pseudonym):
                     membership = Membership(round_, pseudonym, stratum)
+        if membership and membership.round.phase is Phase.INVITED:
+            return DeviceState(is_excluded, is_routed, _UNREAD_SLOTS, membership)
         paced_job, paced_key = route or (job, job_key)
         slots = self.pacer.get_slots(paced_job, paced_key, device_id, now)
         if not (route or membership):

@@ -124,7 +124,7 @@ class InviteeRegistry:
             if time > slots.last_time and job.config.is_steered:
                 pseudonym = job.compute_pseudonym(job_key, round_id, device_id)
                 if round_.has_member(pseudonym):
-                    tag = int.from_bytes(pseudonym[:7]) + 1
+                    tag = -int.from_bytes(pseudonym[:7]) - 1
                     return structs.replace(slots, last_time=time, tag=tag)
         return slots
 

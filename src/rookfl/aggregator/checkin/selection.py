@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec import structs
+
 from rookfl.aggregator.checkin.candidates import CandidatePool
 from rookfl.aggregator.checkin.decision import DeviceState
 from rookfl.aggregator.checkin.pacing import CheckInPacer
@@ -31,6 +33,8 @@ from rookfl.storage.state.view import ClusterView
 # but after a failover thousands need this long to return, and all must be present at one time.
 _RETURN_FACTOR = 10
 _MAX_GATHERED_COHORTS = 2
+# An overload is reported once a second.
+_OVERLOAD_SECONDS = 3.0
 
 
 class Route(NamedTuple):
@@ -47,6 +51,7 @@ class CandidateService:
         self._pacer = pacer
         self._pools: dict[str, CandidatePool] = {}
         self._slot_logs = defaultdict[str, SlotLog](SlotLog)
+        self._overloaded_until = 0.0
         # The jobs whose pools may have candidates. It is a dictionary for its order.
         self._waiting_job_ids: dict[str, None] = {}
         view.events.job_listeners.append(self._update_pool)
@@ -67,7 +72,12 @@ class CandidateService:
         if job_ids is None:
             return {job_id: list(log.take_report().seen_slots) for job_id, log in logs.items()}
         reports = {job_id: logs[job_id].take_report() for job_id in job_ids if job_id in logs}
+        if self._view.clock.get_time() < self._overloaded_until:
+            return {key: structs.replace(item, is_overloaded=True) for key, item in reports.items()}
         return {key: item for key, item in reports.items() if item.seen_slots or item.used_tags}
+
+    def record_overload(self) -> None:
+        self._overloaded_until = self._view.clock.get_time() + _OVERLOAD_SECONDS
 
     def record_slot(self, job: Job, job_key: bytes, device_id: str, slots: Slots) -> None:
         """Add an unused slot to the supply of a steered job, whether or not it is needed now."""

@@ -22,7 +22,9 @@ class SlotLog(SlotSet):
         return new_tags
 
     def record_supply(self, slots: Slots, now: float) -> None:
-        if len(self._report.seen_slots) < _MAX_UNREPORTED_COUNT and slots.tag not in self:
+        # A cancelled cohort returns at once, which would look like a larger fleet.
+        is_new = slots.tag > 0 and slots.tag not in self
+        if is_new and len(self._report.seen_slots) < _MAX_UNREPORTED_COUNT:
             item = now - slots.last_time, slots.period_seconds
             self._report.seen_slots.setdefault(slots.tag, item)
 

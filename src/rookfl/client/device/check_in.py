@@ -120,26 +120,25 @@ class DeviceCheckIns(DeviceDownloads):
         report = None
         if state:
             report = state.create_report(self._get_profile(state), self.interruption_rate)
-        body = msgspec.json.encode(
-            CheckIn(
-                self.locale,
-                self.link_class,
-                self.highest_version,
-                self.completed_round_id,
-                self._list_encodings(),
-                attributes=self.attributes,
-                can_evaluate=can_evaluate,
-                app_version=self._app_version or "",
-                routed_round_ids=self.routed_round_ids,
-                can_prefetch=can_prefetch,
-                ready=report,
-                prefetched_digest=state.digest if state else None,
-                other_job_ids=tuple(self.other_jobs.functions),
-                hold_seconds=hold_seconds,
-            )
+        message = CheckIn(
+            self.locale,
+            self.link_class,
+            self.highest_version,
+            self.completed_round_id,
+            self._list_encodings(),
+            attributes=self.attributes,
+            can_evaluate=can_evaluate,
+            app_version=self._app_version or "",
+            routed_round_ids=self.routed_round_ids,
+            can_prefetch=can_prefetch,
+            ready=report,
+            prefetched_digest=state.digest if state else None,
+            other_job_ids=tuple(self.other_jobs.functions),
         )
 
         async def attempt_check_in(url: str) -> CheckInReply:
+            seconds = hold_seconds if self.check_in_sender.allows_hold else 0.0
+            body = msgspec.json.encode(msgspec.structs.replace(message, hold_seconds=seconds))
             reply = await self.check_in_sender.send_check_in(url, body, state is not None)
             if isinstance(reply, Assignment):
                 if reply.job_id == self.job_id:

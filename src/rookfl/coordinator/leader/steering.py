@@ -61,13 +61,17 @@ class PaceSteering:
         if not job_ids:
             return
         replies = await call_aggregators(self._view, self._transport, TakeSlots(job_ids))
+        snapshot = self._view.snapshot
+        is_complete = (
+            replies.keys() >= snapshot.live_check_in_nodes.keys() - snapshot.set_aside_instances
+        )
         reports = defaultdict[str, list[SlotReport]](list)
         for reply in replies.values():
             for job_id, report in _SLOTS_DECODER.decode(reply).items():
                 reports[job_id].append(report)
         # A commit across regions would delay the jobs after it.
         job_ids = sorted(reports.keys() | self._states.keys())
-        await asyncio.gather(*(self._update_job(job_id, reports[job_id]) for job_id in job_ids))
+        await asyncio.gather(*(self._update_job(key, reports[key], is_complete) for key in job_ids))
 
     def _find_steered_job(self, job_id: str) -> Job | None:
         snapshot = self._view.snapshot
@@ -76,7 +80,7 @@ class PaceSteering:
             return None
         return job if snapshot.get_job_assignment(job_id).is_led_by(self._view.node) else None
 
-    async def _update_job(self, job_id: str, reports: list[SlotReport]) -> None:
+    async def _update_job(self, job_id: str, reports: list[SlotReport], is_complete: bool) -> None:
         snapshot, now = self._view.snapshot, self._view.clock.get_time()
         if (job := self._find_steered_job(job_id)) is None:
             return
@@ -96,7 +100,8 @@ class PaceSteering:
         inputs, max_device_count = (job, slots, driver.eligible_fraction, now), math.inf
         if copy.copy(controller).update_pacing(*inputs).period_seconds > job.pacing.period_seconds:
             max_device_count = await self._count_devices(job_id)
-        pacing = controller.update_pacing(*inputs, max_device_count)
+        is_undercounted = not is_complete or any(item.is_overloaded for item in reports)
+        pacing = controller.update_pacing(*inputs, max_device_count, is_undercounted)
         # Such an evaluation distorts the supply, and its selection grows with the period.
         is_small = len(slots) < _MAX_DEFERRED_SLOTS_PER_SECOND * _POLL_SECONDS
         is_deferred = is_small and has_shared_evaluation(snapshot.jobs, job, now)

@@ -25,6 +25,8 @@ PUNCTUAL_SECONDS = SLOT_LIFETIME_SECONDS / 32
 # With a CDN, a device reads the rate this many times per period, but not more often than this.
 _WAKE_FACTOR = 4
 _MIN_WAKE_PERIOD_SECONDS = 15.0
+# Beyond this increase, waking with the devices that do not know of it costs too many connections.
+_MAX_EARLY_FACTOR = 1.5
 _GENERATION_COUNT = 4
 
 
@@ -56,7 +58,8 @@ class Slots(Struct, frozen=True):
     last_time: float
     next_time: float
     period_seconds: float
-    # Identifies the last slot among those of all devices. It is 0 with a fixed period.
+    # Identifies the last slot among those of all devices. It is 0 with a fixed period, and
+    # negative for one that replaces a cancelled invitation.
     tag: int = 0
 
 
@@ -103,7 +106,7 @@ def find_steered_slots(slot_key: bytes, pacing: Pacing, now: float, has_cdn: boo
     """Return the slots that the device would know of if it had always slept as it was told.
 
     So polling gains nothing. An increase of the period cancels slots at once, but a device that
-    arrives meanwhile is still told to wake with the others, in case the increase is taken back.
+    arrives during a small one is still told to wake with the others, in case it is taken back.
     """
     period_seconds, changes = pacing.period_seconds, pacing.changes
     if not changes:
@@ -124,7 +127,7 @@ def find_steered_slots(slot_key: bytes, pacing: Pacing, now: float, has_cdn: boo
     slots = find_slots(slot_key, max(known_seconds, period_seconds), now)
     next_time = slots.next_time
     if now < wake_time < next_time and not has_cdn:
-        next_time = wake_time
+        next_time = wake_time if period_seconds < _MAX_EARLY_FACTOR * known_seconds else next_time
     elif now < wake_time < next_time:
         first = find_slots(slot_key, period_seconds, wake_time + MIN_PERIOD_SECONDS / 2)
         next_time = wake_time if first.last_time == wake_time else first.next_time
@@ -169,3 +172,5 @@ class SlotReport(Struct, frozen=True, array_like=True):
     seen_slots: dict[int, tuple[float, float]] = {}
     # The slots that no later selection may take.
     used_tags: list[int] = []
+    # Whether the node has recently had to refuse connections.
+    is_overloaded: bool = False

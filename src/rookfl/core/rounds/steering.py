@@ -98,6 +98,7 @@ class PeriodController:
         self._excess_since = math.inf
         self._decreased_at = self._changed_at = -math.inf
         self._lifetime_changed_at = now
+        self._is_undercounted = False
         # These are since the last decision. The slots are counted by their period.
         self._slot_counts, self._punctual_counts = Counter[float](), Counter[float]()
         self._expected_count = 0.0
@@ -109,11 +110,13 @@ class PeriodController:
         eligible_fraction: float,
         now: float,
         max_device_count: float = math.inf,
+        is_undercounted: bool = False,
     ) -> Pacing:
         """Return the job's next pacing. `slots` has the age and period of each since the last call.
 
         `eligible_fraction` is the share of the candidates that the leader may invite.
         `max_device_count` is the number of distinct devices that have recently checked in.
+        `is_undercounted` is true if a node was overloaded or silent since the last call.
         """
         period_seconds, elapsed_seconds = job.pacing.period_seconds, now - self._updated_at
         self._updated_at = now
@@ -141,13 +144,14 @@ class PeriodController:
         self._slot_counts = self._slot_counts + Counter(seconds for _, seconds in slots)
         punctual_counts = Counter(seconds for age, seconds in slots if age <= PUNCTUAL_SECONDS)
         self._punctual_counts = self._punctual_counts + punctual_counts
+        self._is_undercounted |= is_undercounted
         self._expected_count += self._demand_per_second * elapsed_seconds
 
         lifetime_seconds = self._choose_lifetime(job.pacing, slots, elapsed_seconds, now)
         if self._is_sample_complete(job):
             period_seconds = self._choose_period(job.pacing, now, max_device_count)
             self._slot_counts, self._punctual_counts = Counter(), Counter()
-            self._expected_count = 0.0
+            self._expected_count, self._is_undercounted = 0.0, False
         return _change_pacing(job.pacing, period_seconds, lifetime_seconds, now)
 
     def _choose_lifetime(
@@ -181,12 +185,18 @@ class PeriodController:
         self._excess_since = min(self._excess_since, now) if ratio > _MAX_RATIO else math.inf
         if ratio > _MAX_RATIO:
             return self._increase_period(period_seconds, now, max_device_count)
+        if self._is_undercounted:
+            # More check-ins would deepen the overload that has caused the shortage.
+            return period_seconds
         # A decrease takes a period to reach all devices. Only a shortage justifies another before.
         max_seconds = pacing.max_period_seconds
         if ratio >= (1 / _SUPPLY_MARGIN if max_seconds > period_seconds else _MIN_RATIO):
             return period_seconds
         if period_seconds > MIN_PERIOD_SECONDS:
             self._decreased_at = self._changed_at = now
+        if ratio < 1 / _SUPPLY_MARGIN:
+            # Only the devices that wake soon can end a shortage, and one sample undoes an excess.
+            ratio *= ratio
         min_seconds = min(period_seconds, max_seconds / _MAX_DECREASE_FACTOR)
         return max(max(ratio, _MIN_STEP_RATIO) * period_seconds, min_seconds, MIN_PERIOD_SECONDS)
 
@@ -194,7 +204,9 @@ class PeriodController:
         factor = min(1 + (now - self._excess_since) / _EXTRAPOLATION_SECONDS, _MAX_EXTRAPOLATION)
         if max_device_count < _MIN_EXTRAPOLATED_DEVICE_COUNT:
             factor = 1.0
-        punctual_seconds = _solve_period(self._punctual_counts, self._expected_count)
+        # An excess of late slots ends a sample early, when it has few punctual ones.
+        error = _ERROR_COUNT * math.sqrt(self._expected_count)
+        punctual_seconds = _solve_period(self._punctual_counts, self._expected_count + error)
         seconds = min(
             _solve_period(self._slot_counts, self._expected_count),
             factor * self._device_count / self._demand_per_second,

@@ -7,6 +7,7 @@ import kotlin.math.max
 import kotlin.random.Random
 import okhttp3.MediaType
 import okhttp3.OkHttpClient
+import okhttp3.Request
 import okhttp3.RequestBody
 import org.json.JSONArray
 import org.json.JSONObject
@@ -19,6 +20,7 @@ private const val MAX_INVITED_BACKOFF_MILLIS = 10_000L
 private const val MAX_CHECK_IN_BACKOFF_MILLIS = 300_000L
 // After this long without a reply, no round waits for a candidate or an invited device.
 private const val AWAITED_MILLIS = 60_000L
+private const val MAX_HOLD_MILLIS = 50_000L
 private const val RELEASE_DIRECTORY_NAME = "released"
 private const val MAX_MODEL_READ_COUNT = 3
 private val CHECK_IN_STATUSES = setOf("rejected", "pending", "invited", "assigned")
@@ -50,6 +52,8 @@ constructor(
     private val stateFile = File(directory, "state.json")
     private val releaseFile = File(directory, "release.json")
     private val jobPath = "/v1/jobs/$jobId"
+    /** False from a timeout until the wait ends, because a proxy may buffer held responses. */
+    @Volatile private var allowsHold = true
 
     /**
      * Continues the stored round, or checks in and completes at most one round.
@@ -151,34 +155,47 @@ constructor(
         var endTime = state.readTime() + options.maxWaitMillis
         var isSelected = false
         val prefetcher = Prefetcher(this, options)
+        val slotTimer = SlotTimer(this, listOf(jobId) + options.otherJobIds)
         while (state.assignment == null) {
             if (state.checkInTime > endTime) return RoundResult(Outcome.WAITING, null)
             cancellation.sleepMillis(state.checkInTime - state.readTime())
+            val origin = slotTimer.confirmSlot() ?: continue
             // A round may wait for this device, so it must not back off for long.
             val sendTime = state.readTime()
             val isExpected = sendTime < state.awaitedEndTime
             try {
-                val reply = sendCheckIn(prefetcher, isExpected)
+                val waitMillis = if (isSelected) endTime - sendTime else options.maxWaitMillis
+                val holdMillis = waitMillis.coerceIn(0, MAX_HOLD_MILLIS)
+                val reply = sendCheckIn(origin, prefetcher, isExpected, holdMillis)
                 // A punctual call reaches its slot at `endTime`, and must stay for the round.
                 if (!isSelected && reply.getString("status") != "rejected") {
                     endTime = sendTime + options.maxWaitMillis
                     isSelected = true
                 }
                 recordCheckIn(state, reply)
+                if (reply.getString("status") in setOf("assigned", "rejected")) {
+                    allowsHold = true
+                    slotTimer.recordSchedules(reply.optJSONArray("slots"))
+                }
                 if (reply.getString("status") == "invited") prefetcher.followInvitation(reply)
             } catch (error: RookflException) {
                 if (error.code == "job_finished") {
                     return RoundResult(Outcome.JOB_FINISHED, error.checkInMillis ?: DAY_MILLIS)
                 }
                 if (!error.isRetryable) throw error
-                delayCheckIn(state, error, isExpected)
+                delayCheckIn(state, error, sendTime < state.awaitedEndTime)
                 return RoundResult(Outcome.WAITING, null, error = error)
             }
         }
         return Round(this, jobId, options).completeAssignment(trainer, isResumed)
     }
 
-    private fun Session.sendCheckIn(prefetcher: Prefetcher, isExpected: Boolean): JSONObject {
+    private fun Session.sendCheckIn(
+        origin: String,
+        prefetcher: Prefetcher,
+        isExpected: Boolean,
+        holdMillis: Long,
+    ): JSONObject {
         val masked = options.secureDevice?.let { listOf("masked", "masked_exact", "masked_scores") }
         val extensions = listOf("difference") + masked.orEmpty()
         val encodings = Encoding.entries.map { it.wireName } + extensions
@@ -195,12 +212,13 @@ constructor(
                 .put("can_evaluate", true)
                 .put("encodings", JSONArray(encodings))
                 .also(prefetcher::addCheckInFields)
-        val body = RequestBody.create(MediaType.get("application/json"), "$message")
         // One dead aggregator explains the first timeout. A second one suggests an overload.
         val maxTimeoutCount = if (state.checkInBackoffMillis == 0L) 2 else 1
-        val path = "$jobPath/check-in"
-        return retryRequest(path, REQUEST_TIMEOUT_MILLIS, maxTimeoutCount, !isExpected) { request ->
-            val reply = checkStatus(fetchJson(request.post(body)), CHECK_IN_STATUSES)
+        val target = "$origin$jobPath/check-in"
+        return retryRequest(target, REQUEST_TIMEOUT_MILLIS, maxTimeoutCount, !isExpected) { request ->
+            message.put("hold_seconds", if (allowsHold) holdMillis / 1000.0 else 0.0)
+            val body = RequestBody.create(MediaType.get("application/json"), "$message")
+            val reply = checkStatus(fetchHeldReply(request.post(body)), CHECK_IN_STATUSES)
             transport.preferredUrl = request.build().url().takeIf { reply.opt("status") != "rejected" }
             // The versions of a job to which the device is routed have their own numbers.
             if (reply.opt("status") == "assigned" && reply.opt("job_id") == jobId) {
@@ -211,6 +229,20 @@ constructor(
             reply
         }
     }
+
+    private fun Session.fetchHeldReply(request: Request.Builder): JSONObject =
+        try {
+            sendRequest(request) { response ->
+                // Until its body ends, a held response stands for `pending`.
+                if (response.body()?.contentLength() == -1L) {
+                    state.awaitedEndTime = state.readTime() + AWAITED_MILLIS
+                }
+                readHeldReply(response)
+            }
+        } catch (error: RookflException) {
+            if (error.code == TIMEOUT) allowsHold = false
+            throw error
+        }
 
     private fun Session.fetchMonotonic(target: String, key: String, minimum: Long): JSONObject =
         retryRequest(target, REQUEST_TIMEOUT_MILLIS) { request ->

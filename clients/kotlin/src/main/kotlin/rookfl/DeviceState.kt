@@ -46,6 +46,8 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     /** By key of [routedRoundIds]: the named job through which that round was assigned. */
     private var entryJobIds by ObjectField("entry_job_ids")
     var checkInTime by LongField("check_in_time")
+    /** What [SlotTimer] keeps between idle periods. */
+    var slots by ObjectField("slots")
     var checkInBackoffMillis by LongField("check_in_backoff_millis")
     /** Until then a round may wait for this device, which is a candidate or invited. */
     var awaitedEndTime by LongField("awaited_end_time")

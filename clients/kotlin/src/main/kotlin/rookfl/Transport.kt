@@ -20,7 +20,7 @@ import org.json.JSONObject
 
 internal const val UNAUTHENTICATED = "unauthenticated"
 internal const val OVERLOADED = "overloaded"
-private const val TIMEOUT = "timeout"
+internal const val TIMEOUT = "timeout"
 // An overloaded server closes a handshake that has waited for longer than this.
 private const val MIN_REFUSAL_NANOS = 2_000_000_000L
 internal const val IDLE_TIMEOUT_SECONDS = 12L
@@ -192,9 +192,13 @@ internal fun parseJson(response: Response): JSONObject? =
         null
     }
 
-private fun readError(response: Response): RookflException {
+/** Reads a reply that white space may precede. An error after the head has only its body. */
+internal fun readHeldReply(response: Response): JSONObject =
+    readJson(response).also { if (it.opt("retryable") is Boolean) throw readError(response, it) }
+
+private fun readError(response: Response, body: JSONObject? = parseJson(response)): RookflException {
     // A reply without the protocol's error body is a proxy's, and is retryable.
-    val reply = parseJson(response)?.takeIf { it.opt("retryable") is Boolean } ?: JSONObject()
+    val reply = body?.takeIf { it.opt("retryable") is Boolean } ?: JSONObject()
     val checkInSeconds = reply.opt("check_in_seconds") as? Number
     return RookflException(
         reply.optString("code", "http_error"),

@@ -1,0 +1,93 @@
+# Devices compute their slots, and the server accepts only those that a sleeper knows
+
+It replaces parts of [pace-steering](pace-steering.md).
+
+## Problem
+
+1. Every phone that became available opened a TLS connection only to learn its next slot: 3,500 of 4,650 a second while the fleet arrived.
+2. A phone that polled got [1.25 to 1.39 times the invitations](bugs/polling-gains-invitations.md).
+3. A storm's first check-ins each had a slot of the last 300 s with probability 300 / period. While 800,000 phones arrived in 60 s at a new job,
+   there were 20 candidates per invitation, and every one was held by an aggregator.
+4. After a storm the period was long. Phones that had slept through it woke at their earlier slots, and the server rejected them.
+
+## The key
+
+The slot function keeps its phase, which was already a keyed hash of the device ID. That hash is now the device's key, and decides the odd slots
+too. So at least half of the slots that sleeping phones were told survive the upgrade.
+
+| Rejected | Why |
+|---|---|
+| A public seed | Whoever chooses device IDs can choose slots. In a prototype, 500 of 500 chosen IDs had a slot in one round. |
+| A key from the token | A refreshed token would be a new draw. |
+| A memoryless draw per second, as in the prototype | It bounds no wait, and would void every slot at the upgrade. |
+| A key that the app's backend delivers with the token | It would spare new phones their first contact, but needs another secret at every backend. Selectors take those contacts instead. |
+
+## What a device is entitled to
+
+The server has no record of a sleeping device. It stores the period's last 16 changes, and replays them for each check-in: a device that had always slept as told
+learns a period only when it wakes. A slot counts if that device knows of it. An increase also cancels slots at once.
+
+A reply that names the next slot uses up the last one, and every node tells the leader which slots it has used up. Before, a phone that was
+rejected or displaced could present the same slot later or elsewhere, which only a polling phone did.
+
+The real leader and aggregators on the virtual clock, with 120 obedient and 60 polling devices for 200 s. The polling devices' ratio, one run each:
+
+POLL
+
+**A phone that arrives during an increase.** Telling it the next slot of the longer period saves connections, but the replay then grants slots that it sleeps
+through. Both were run in `experiments.pace_steering`, one seed each:
+
+| It is told | Connections a second, 100 to 300 s of `ramp` | Polling phones' ratio, 300 to 900 s of `fairness` | Slowest rounds of 7 s after `reconnection` |
+|---|---|---|---|
+| (d4def0b) | 4,644 | 1.13 | 8.8 s for 140 s |
+| The next slot of the present period | 4,647 | 1.27 | 8.8 s for 140 s |
+| **When the replayed device wakes** | 5,346 | 0.96 | 7.8 s for 70 s |
+
+The last costs 15% more connections while new phones arrive, and was chosen because eagerness must not improve a chance.
+
+Two gaps remain. A phone whose stored period is longer than today's waits for a slot of that period once, unless a CDN corrects it. And a decrease reaches phones that
+read the CDN sooner than older apps.
+
+## The controller
+
+| Change | Why | Effect |
+|---|---|---|
+| Slots that are presented within 10 s count apart, and the period may grow at once to what they justify | They measure the phones that are present. Only the others may be phones that reconnect, for which the limit of 8 s per second remains. | `storm`: 937 s after a minute instead of 550; then 1,555 connections a second instead of 2,315 |
+| The lifetime of slots halves, down to 9 s, while they exceed the demand by half and by 100 a second | A longer period cannot be taken back from a phone that has been told it. A lifetime can. | `storm`: 5.4 candidates per invitation instead of 20.2 |
+| A shortage is decided after half a cohort's slots instead of two cohorts', and lowers the period by the square of the ratio | Without a CDN, only phones that wake soon can help. | The square alone: 199.5 rounds instead of 199.0 in the mean of 8 seeds of a ramp, and 17.5 s instead of 35 in the worst interval of `exodus` |
+| An increase solves for the period from each slot's own period | After a needless decrease most slots are of the earlier period, so a ratio would undo it by 10% per sample. | Not measured alone |
+
+The first two effects are from one run with both changes; each figure is the one that its change acts on.
+
+Wrong at first: a sample that ended early, for its late slots, had about 20 punctual ones. Their noise raised a real job's period from 973 to 1,556 s. They now need three standard deviations.
+
+A shorter lifetime for good, such as 120 s, would cut a stored-state storm to 40%. It was not chosen, because installed apps may be 300 s late.
+
+## Calling phones back
+
+With a CDN a phone wakes four times per period and reads the rate there. Four covers the daily swing; the prototype's eight would double the reads.
+The URL has a keyed tag, because the rate shows the size of the fleet. `exodus`, in which three quarters of 800,000 phones leave at once, and rounds take 7 s:
+
+| Mean round, s | 0 to 35 s | To 70 s | To 140 s | To 280 s |
+|---|---|---|---|---|
+| Without a CDN | 8.8 | 17.5 | 10.0 | 7.0 |
+| With one | 7.0 | 7.0 | 7.0 | 7.0 |
+
+The model's invited cohorts lose no members. [The bug](bugs/sleeping-devices-delay-rounds.md) remains as a limit without a CDN.
+
+## Connections
+
+Per invitation in the model, once the fleet has arrived, with phones that leave after their round. A selector's redirect adds about 0.25 to the last two.
+
+| Phones | Steady | A second, in a storm of 800,000 in 60 s |
+|---|---|---|
+| New | 2.3 | 15,700 |
+| With stored slots | 1.55 to 1.6 | 5,900 |
+| With stored slots and a CDN | 1.3 to 1.4 | 2,700 |
+
+The floor is the margin of 1.25, and one more for each new phone.
+
+## Priority
+
+A contested device joins the selection with the highest product of age and priority. With equal priorities that is the oldest, as before. A strict order would starve
+a job, and a weighted draw would split a small fleet among quorums that never fill. With priorities 40, 10 and 5 and one cohort at a time, the jobs got 63%, 25% and 12% of the cohorts.

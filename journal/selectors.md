@@ -1,0 +1,26 @@
+# Selectors: aggregators that work for no job
+
+## Problem
+
+A first contact costs a TLS handshake, and shared an event loop with uploads. Before the handshake only its address tells an invited phone from
+a storm, so [no order of handshakes](bugs/storm-delays-invited-devices.md) could protect one behind the same address translator.
+
+## The design
+
+Phones that are not yet wanted connect to other processes. A selector is the aggregator's program under another role. Since [jobs have their own aggregators](job-aggregators.md),
+an aggregator already rejects the devices of a foreign job and redirects its candidates, and a selector is foreign to every job.
+
+| Decision | Rejected, and why |
+|---|---|
+| The same program | A smaller one: it would repeat routing, targeting, several jobs per check-in and the fleet sample. |
+| It registers in etcd | An unknown process: a gate must know every node that has seen check-ins, or it would miss the devices that never reach an aggregator. |
+| It loads the cohorts | Only slots: a member whose aggregator has failed comes back through an entry URL, and its slot is used. |
+| It redirects a device that has a slot | Holding candidates: the member's connection would be at the wrong node for its download and upload. |
+| A phone that has waited for its slot goes straight to an aggregator, and one with a past slot to a selector | All through selectors: two handshakes per invitation. All direct: 30% of a storm with stored slots would reach the aggregators. |
+| It accepts the excess and closes it after 2.5 s, before any handshake | Leaving it to the kernel, as an aggregator does: a client then tries every URL, and backs off from 5 s instead of 120 s. |
+
+The health checks and the leader's probes ignore selectors, so an overloaded one makes no other node look impaired.
+A node of d4def0b cannot decode the role, so a selector registers only once every node is upgraded.
+
+A storm reaches the aggregators only as candidates, which [the lifetime of slots](own-slots.md#the-controller) bounds.
+Apps that have aggregators as their entry URLs are not protected, until those names point to selectors.
