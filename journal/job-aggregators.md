@@ -42,3 +42,22 @@ For the same reason, the fleet sample and the deferred devices are still collect
 
 **First version: downloads were redirected too.** A caching proxy in front of all aggregators would then have passed the
 redirect on to the devices. They are served anywhere, from the one small cache that unassigned jobs share.
+
+## Memory
+
+Peak MB of 3 aggregators with 8 MB jobs of 24 devices, after 4 to 6 versions; an idle one has 233. Eight jobs on three are what 24 are on nine.
+
+| | 4 jobs | 8 jobs |
+|---|---|---|
+| Before the release below | 878 to 931 | |
+| After | 836 to 886 | 1,231 to 1,238 |
+| With one allocator arena, which was not adopted | | 1,168 to 1,208 |
+
+A further job costs about 95 MB: 16 for its sum, 8 for the outlier rule's base, about 30 for checkpoints and 37 for models and copies.
+Uploads in progress come on top, with at most 384 MB.
+
+`tracemalloc` showed six sums for four jobs. A stopped shard stayed in reference cycles, of its cancelled replication and probably of cut
+uploads, and a full collection runs only once a minute. An ended round now drops its arrays itself.
+
+Not built: a single shard for a small job. It would save two of its aggregators 50 MB and their checkpoints, but two thirds of its
+devices would open another connection, and the round could close only on a committed quorum.

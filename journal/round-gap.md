@@ -172,3 +172,30 @@ delayed it by 2.3 to 3.9 s, and lost no attempt. That omits etcd's election and 
   it without the checkpoints. A private job, or one with a plugin, still has this gap.
 - **Interrupted uploads were not counted as late** once an owner closed on the leader's request, before its
   own snapshot showed the close.
+
+## A majority derives, and its inputs are ready
+
+With many jobs, every coordinator ran every optimizer. Now the leader and enough followers for a majority do, chosen by a hash of the
+job's ID. The others fetch the version after its publication, four jobs at a time. **That trades CPU time for bytes:** 44 MB per version
+and coordinator instead of a 9 MB sum. Storing a version on only a majority would avoid both, but repair and the removal of a node rely on
+every coordinator having every blob.
+
+A fixed majority waits for its slowest member. So after a publication that needed a hedged request, all derive for a minute.
+**The first version did so only after a slow publication, and a test failed:** a sealed round that could not be stored then outlived neither its
+checkpoints nor its leader. A failed one now counts too.
+
+| Change | What it removes from the gap | How it was measured |
+|---|---|---|
+| The parent and the plan are read 2 s after the opening | The wait for the parent, from 0.30 s to 0.001 s. The sum had hidden 0.25 s of it, and the summary now runs beside the sum. | `experiments.round_gap`, one run each |
+| The leader sends the plan beside the opening, and the heads have its digest | One etcd read on each aggregator, which is 0.13 s across regions | Not timed alone |
+| A round's cell features are built once | Metrics 63 to 28 ms, learning state 72 to 39 ms | CPU time for 3,550 updates, one run each |
+| A coordinator reuses blocks above 32 MiB | 32,000 to 70,000 page faults of a 32 MB derivation, which took 0.82 to 1.16 s and now 0.68 to 0.96 s | Alternated twice, on 4 busy cores |
+
+Before these four, three emulated sites took 1.63 s from the close to the first assignment, on 4 shared cores with 90 devices.
+After them, `benchmarks.time_to_target --seed 7` had about 0.8 s between its late rounds on an idle machine, in one run.
+A 32 MB model took 4.6 s before the last change, of which the optimizer had 2.8 s, but that machine had a load of 100. **The goals across
+regions and for 32 MB are not shown.**
+
+What remains across regions is the staging, with 0.29 s for the model's fetch and 0.13 s for its copies. It takes as long as the store, the
+publication and the opening together, so merging those two transactions would still gain little. Hashing each blob again before its
+write costs 12 ms, and stays, because it is the last check of what is stored.
