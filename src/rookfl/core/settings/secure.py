@@ -31,4 +31,5 @@ class SecureAggregationConfig(Settings, frozen=True):
     def describe_encoding(self, quorum: int, is_private: bool) -> str:
         slice_count = self.get_slice_count(quorum, is_private)
         slices = "1 slice" if slice_count == 1 else f"{slice_count} slices"
-        return f"{slices}, {MIN_BIT_COUNT} or {MAX_BIT_COUNT} bits per value"
+        bits = f"at most {MAX_BIT_COUNT}" if is_private else f"{MIN_BIT_COUNT} or {MAX_BIT_COUNT}"
+        return f"{slices}, {bits} bits per value"
