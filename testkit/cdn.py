@@ -48,7 +48,7 @@ def write_nginx_config(directory, replacements):
 
 def set_download_url(cluster, url):
     """It takes effect at each aggregator's next start."""
-    for name in cluster.aggregator_names:
+    for name in (*cluster.aggregator_names, *cluster.selector_names):
         path = cluster.directory / name / NODE_FILE
         path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | {"download_url": url}))
 
