@@ -116,6 +116,15 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
         None,
     )
 
+    # A declared fast link gets the far preview, and the near one if its measured speed is low.
+    fields = {"encodings": ENCODINGS, "link_class": 3}
+    far = (await wait_for_reply(job, third[2], Invitation, **fields)).prefetch
+    assert far.difference.size < 0.7 * third[2].prefetch.difference.size
+    fields |= {"ready": {"download_bytes_per_second": 2 * REPORTED_SPEED}}
+    reply = await wait_for_reply(job, third[2], Invitation, prefetched_digest=far.digest, **fields)
+    assert reply.prefetch.digest == third[2].prefetch.digest
+    assert reply.prefetch.difference.base_digest == far.digest
+
     plain = (await wait_for_reply(job, second[0], Assignment, encodings=["int8"])).download
     content = await second[0].client.download_model(plain)
     assert plain.difference is None

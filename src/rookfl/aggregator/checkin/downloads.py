@@ -53,11 +53,12 @@ class MemberDownloads:
         """The more steps precede the member's round, the less precision is of use."""
         base = await self._find_base(job, pseudonym, request)
         lead = _count_earlier_rounds(job, round_)
-        kind = (_select_variant(pseudonym), NEAR, FAR)[min(lead, 2)]
+        preview = NEAR if base or _needs_near_preview(job, request) else FAR
+        kind = (_select_variant(pseudonym), preview, FAR)[min(lead, 2)]
         return await self._differences.describe_copy(job, kind, base)
 
     async def needs_catch_up(self, job: Job, round_: Round, request: CheckIn) -> bool:
-        """Return whether the member should replace its file by a preview of the latest version."""
+        """Return whether the member should replace its file by the latest near preview."""
         if not (job.active_round and _count_earlier_rounds(job, round_) == 1):
             return False
         # A catch-up sends more bytes than it saves at the opening.
@@ -68,7 +69,7 @@ class MemberDownloads:
         if not is_catch_up_useful(job, round_, request, elapsed_seconds):
             return False
         base = await self._differences.find_copy(job, request.prefetched_digest)
-        return base is not None and base.record.version < job.latest.version
+        return base is not None and (base.record.version < job.latest.version or base.kind == FAR)
 
     async def _find_base(self, job: Job, pseudonym: bytes, request: CheckIn) -> Copy | None:
         variants = [_select_variant(pseudonym)]
@@ -96,13 +97,25 @@ def is_catch_up_useful(
     )
 
 
-def estimate_prefetch_size(job: Job, round_: Round, prefetch: ModelVersion) -> int:
+def estimate_prefetch_size(
+    job: Job, round_: Round, request: CheckIn, prefetch: ModelVersion
+) -> int:
     """Return the bytes that a slow member needs before its round opens."""
     if prefetch.difference is None:
         return prefetch.size
-    has_catch_up = _count_earlier_rounds(job, round_) > 1
-    catch_up_size = downloads.estimate_catch_up_size(job.latest.model_size) if has_catch_up else 0
-    return prefetch.difference.size + catch_up_size
+    size, lead = prefetch.difference.size, _count_earlier_rounds(job, round_)
+    if lead == 1 and not _needs_near_preview(job, request):
+        return size + downloads.estimate_refinement_size(job.latest.model_size)
+    return size + (downloads.estimate_catch_up_size(job.latest.model_size) if lead > 1 else 0)
+
+
+def _needs_near_preview(job: Job, request: CheckIn) -> bool:
+    """No speed is measured yet. A member whose `link_class` is too high catches up later."""
+    speed = downloads.MIN_CLASS_SPEEDS[request.link_class]
+    if not (speed and job.ended_rounds):
+        return True
+    seconds = pipeline.estimate_round_seconds(job)
+    return downloads.is_catch_up_useful(job.latest.model_size, speed, seconds, math.inf)
 
 
 def _count_earlier_rounds(job: Job, round_: Round) -> int:

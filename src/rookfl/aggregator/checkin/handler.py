@@ -385,7 +385,8 @@ class CheckInService:
             return Pending()
         reply = await self._replies.create_invitation(job, membership, request, transaction_count)
         if reply.prefetch and not status.has_prefetched:
-            invited.record_prefetch(pseudonym, estimate_prefetch_size(job, round_, reply.prefetch))
+            size = estimate_prefetch_size(job, round_, request, reply.prefetch)
+            invited.record_prefetch(pseudonym, size)
         elif not (reply.prefetch or status.report) and reply.retry.min_seconds:
             invited.delayed_members.add(pseudonym)
         return reply

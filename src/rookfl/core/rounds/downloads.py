@@ -51,6 +51,8 @@ _CATCH_UP_BITS = 2.2
 _CATCH_UP_GAIN = 0.5
 # A smaller gain, as a fraction of a round's time, is not worth the servers' bytes.
 _MIN_GAIN_FRACTION = 0.06
+# By `link_class`: its lowest upload speed in bytes per second, which a download rarely falls below.
+MIN_CLASS_SPEEDS = 0, 250_000, 625_000, 1_500_000
 
 
 def has_differences(config: JobConfig) -> bool:
@@ -136,6 +138,11 @@ def estimate_difference_size(model_size: int, spacing: float, preview: Grid = NE
 def estimate_catch_up_size(model_size: int) -> int:
     """Return the part of a catch-up that must precede the opening for the catch-up to gain time."""
     return _convert_bits(model_size, (1 - _CATCH_UP_GAIN) * _CATCH_UP_BITS)
+
+
+def estimate_refinement_size(model_size: int) -> int:
+    """Return the bytes by which a version's near preview exceeds its far one."""
+    return _convert_bits(model_size, math.log2(FAR_PREVIEW.spacing / NEAR_PREVIEW.spacing))
 
 
 def is_catch_up_useful(
