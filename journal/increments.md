@@ -41,3 +41,6 @@ It saves bytes between regions, and by the times above no CPU time: the replica 
 
 **A race that was found by reading:** a replica's snapshot can precede the opening. Loading the round then would have cached it with the
 previous version as its base. Such a replica asks for the sum.
+
+**A miss:** every message repeats the header, which lists all of the shard's reports. A secure job of the fault test, with 128 KiB uploads and
+7 to 14 commits, replicated mostly 1.0 to 1.3 times the uploads' words. Sending only the new reports would remove that.
