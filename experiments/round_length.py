@@ -6,6 +6,7 @@ A workload is one of `WORKLOADS`, or a real-text preset such as `lstm-small`.
 """
 
 import contextlib
+from random import Random
 from typing import Annotated
 from unittest.mock import patch
 
@@ -85,7 +86,21 @@ def patch_stratum_weights(exponent):
     return patch.object(measured_weights, "compute_weights", compute_flatter_weights)
 
 
+def patch_delays(scale):
+    """Add `scale` times the queueing of journal/main-job.md to each download and upload."""
+    run_round, random = timeline.VirtualPhone.run_round, Random(1)
+
+    def run_delayed_round(phone, *arguments):
+        delays = iter([2.2 * random.lognormvariate(0, 0.27), 0.6 * random.lognormvariate(0, 0.7)])
+        draw_seconds = phone._draw_seconds
+        phone._draw_seconds = lambda *transfer: draw_seconds(*transfer) + scale * next(delays)
+        run_round(phone, *arguments)
+
+    return patch.object(timeline.VirtualPhone, "run_round", run_delayed_round)
+
+
 ARMS = {
+    "delay": patch_delays,
     "majority": lambda level: patch.object(budget, "_MAJORITY_COVERAGE", budget.Coverage(level)),
     "majority_ratio": lambda ratio: patch.object(budget, "get_majority_ratio", lambda _: ratio),
     "examples": lambda count: patch.object(budget, "_MAX_COVERED_EXAMPLE_COUNT", count),

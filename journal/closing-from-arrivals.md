@@ -12,9 +12,8 @@ Three waits were measured on d4def0b.
 
 A late report is counted although it is refused, so the share of assigned devices that ever upload is known without censoring, and a delay does not change it.
 From the end of its budget, a round closes once it has the usual coverage of that share, overall and in each stratum, and its tail is quiet. Otherwise it waits for at most the time that history gives.
-The budget no longer takes a part of the overrun.
 
-`python -m experiments.time_budget timing --small`, with and without `--arm no-usual-counts`:
+`python -m experiments.time_budget timing --small`, with and without `--arm no-usual-counts`, while the budget took no part of the overrun:
 
 | Fleet | Open seconds with history's time alone | With the counts | Counted in round 16; slow dialects |
 |---|---|---|---|
@@ -30,6 +29,24 @@ Rejected by reasoning:
 - **Scale the historical shape by the round's own median arrival.** That handles a uniform delay, but not one slow aggregator.
 - **Close before the budget.** It would also undo reports that an overload has slowed, but the budget is a promise to the device.
 - **Counts for devices without a plan.** Their coverage of 99.5% is below the noise of a count, so they keep the third slowest recent round. Slow rounds still lengthen those of private jobs and old apps.
+
+## A mistake: a budget that ignores delays
+
+The budget at first took no part of the overrun, so that no healthy round was lengthened at all. A full-size run with saturated phones then needed 37 rounds of 10 s, where d4def0b needs 31 to 33.
+A phone plans with what is left of its budget. Two seconds of queueing left most phones a few examples of the [shorter budget](shorter-rounds.md), while the round waited as long as before.
+
+The virtual clock reproduces that with the delays of [an earlier cluster](main-job.md#where-the-open-time-goes). `experiments.round_length default SEED 42 55.87 delay=1`, rounds and seconds, with a weight limit of 4:
+
+| Budget | `delay=1` | `delay=0.4` |
+|---|---|---|
+| The long one, times the cube root of the overrun | 32, 318; 32, 317 | 31, 249 |
+| The short one alone | **36, 305; 37, 313** | 30, 207 |
+| Times the overrun to the power 1/3 | 33, 294 | 28, 198 |
+| To the power 0.6 | 27, 256 | 28, 207 |
+| **To the power 2/3, only while the last round was late** | 29, 271; 29, 270 | 28, 195; 31, 219 |
+
+The factor is at most 1.5, because devices that are slower than they report fill every longer budget and are late again. It ends with the first round that is on time.
+So a delay of most recent rounds lengthens one healthy round by at most a half, or two if a large cohort is classified early.
 
 ## Uncommitted updates
 

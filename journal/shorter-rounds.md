@@ -22,7 +22,7 @@ A cell has the rounds and seconds until the mean of three versions reaches the t
 | With 4, and a budget a fifth longer and 92% planned | 27.6, 180; 27.8, 181 | | |
 | With 4, and 92% planned | 28.8, 165; 31.4, 179 | | |
 | With 4, and 90% coverage | 33.1, 180; 32.9, 178 | | |
-| **As built** | 27.9, 183; 28.2, 185 | 33.8, 269 | 23.0, 159 |
+| **The ramp below, with 4** | 27.9, 183; 28.2, 185 | 33.8, 269 | 23.0, 159 |
 
 - **The short budget alone gains almost nothing.** A slow phone's 4 examples get the largest weights, and their noise costs 9 rounds. The lower limit takes 6 of them back.
 - **The limit must end.** With 4 throughout, `heavy` stayed at 56.0 with a lowest dialect of 46.6, against 57.2 and 52.3. It now ends when the budget begins to grow, or at version 30.
@@ -30,12 +30,29 @@ A cell has the rounds and seconds until the mean of three versions reaches the t
   So the median phone has 16 examples at first, and twice as many every 6 versions from version 12. Starting at version 6 gave the LSTM 20.2 rounds and 160 s. The ramp costs `default` about 12 s, and saves it a tenth of its bytes.
 - **The 30th percentile instead of the median** gave 169 and 178 s, 150 s on the LSTM and 209 s instead of 223 on the transformer. It cost 7% to 12% more bytes and invitations, so it was not kept.
 
-| As built, against before | Seconds | Phone GB |
+| The ramp with 4, against before | Seconds | Phone GB |
 |---|---|---|
 | `default`, two seeds | 184 against 222 | 292 against 291 |
 | `heavy` | 269 against 309 | 354 against 350 |
 | Real-text LSTM | 159 against 193 | **239 against 189** |
 | Real-text transformer, to 15.0 | 223 against 278 | **306 against 278** |
+
+## The limit is 6
+
+After 180 rounds with the limit of 4, eleven generated cases were from 0.38 points below to 0.17 above [format 6's first runs](format-6-generality.tsv). But the slow dialects had lost something that later rounds did not restore.
+Versions 161 to 180 of seed 8821, with the lowest dialect:
+
+| Rule | `slow-text-4` | `slow-text-3` | `hidden-1` | `default`, s |
+|---|---|---|---|---|
+| Before | 57.13, 51.5 | 51.41, 47.1 | 57.50, 49.4 | 215; 230 |
+| The earlier rules on the new code, as a measure of the noise | 57.00, 50.8 | | | |
+| A limit of 4 | 56.84, 50.2 | 51.12, 46.6 | 57.56, 48.9 | 183; 185 |
+| 4 until version 20 | 56.78, 50.0 | 50.90, 46.1 | 57.48, 48.6 | 185; 195 |
+| 4, rising to 12 from version 12 | 56.95, 50.3 | | | 178; 197 |
+| **6** | 57.04, 51.1 | 51.15, 46.8 | | 183; 207 |
+| 12 | 57.00, 50.6 | 51.12, 46.7 | 57.53, 49.8 | 202; 217 |
+
+Equivalent rules differ by 0.7 on a lowest dialect, so one run cannot resolve 0.5. But every run of `slow-text-4` with 4 was low, so the limit is 6, for about 10 s.
 
 ## The floor of a short round
 

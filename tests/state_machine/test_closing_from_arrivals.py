@@ -60,14 +60,15 @@ def test_silent_late_devices_are_counted_after_one_abandoned_attempt():
     run_fleet(check_fleet)
 
 
-def test_slow_rounds_do_not_lengthen_the_healthy_ones_after_them():
+def test_lasting_delay_lengthens_the_budget_only_until_a_healthy_round():
     async def check_fleet(fleet):
         fleet.get_work_seconds = lambda round_id, index: WORK_SECONDS + 9 * (round_id <= 4)
         rounds = await fleet.wait_for_rounds(7)
 
         assert [round_.update_count for round_ in rounds] == [FINISHER_COUNT] * 7
-        assert rounds[4].budget.planned_close_seconds > 12
-        assert list_open_seconds(rounds[4:]) == pytest.approx([BUDGET_SECONDS] * 3, abs=0.3)
+        assert rounds[5].budget.planned_close_seconds > 12
+        expected = [1.5 * BUDGET_SECONDS, BUDGET_SECONDS, BUDGET_SECONDS]
+        assert list_open_seconds(rounds[4:]) == pytest.approx(expected, abs=0.3)
 
     run_fleet(check_fleet)
 

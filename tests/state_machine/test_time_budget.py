@@ -39,7 +39,7 @@ def test_straggler_stalled_uploads_and_a_delayed_round_do_not_slow_later_rounds(
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
-def test_late_reports_delay_later_closes_also_for_a_new_leader(is_interrupted):
+def test_late_reports_lengthen_later_budgets_also_for_a_new_leader(is_interrupted):
     async def check_fleet(fleet):
         if is_interrupted:
             fleet.create_body = lambda index: PacedBody(5 if index < 6 else 0.01)
@@ -47,7 +47,7 @@ def test_late_reports_delay_later_closes_also_for_a_new_leader(is_interrupted):
             fleet.get_work_seconds = lambda round_id, index: 8 if index < 6 else WORK_SECONDS
         first, *_, adapted = await fleet.wait_for_rounds(6)
         assert (first.update_count, adapted.update_count) == (FINISHER_COUNT - 6, FINISHER_COUNT)
-        assert adapted.budget.seconds == first.budget.seconds
+        assert adapted.budget.seconds > 1.1 * first.budget.seconds
 
         kill_leader(fleet.environment)
         later_rounds = (await fleet.wait_for_rounds(9))[6:]

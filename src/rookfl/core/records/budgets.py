@@ -48,7 +48,7 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
     seconds: float | None = None
     # What the ready reports ask for.
     reported_seconds: float | None = None
-    # Equal to `seconds`. In format 5, late reports lengthened that.
+    # The budget before a lasting delay has lengthened it.
     base_seconds: float | None = None
     # How long the round waits for the devices that follow a plan, if it lacks their usual updates.
     planned_close_seconds: float = 0.0

@@ -1,7 +1,7 @@
 """What recent rounds say about the arrivals of the next one (journal/closing-from-arrivals.md).
 
-Their times only limit how long a round waits for updates that it lacks. Their completion rates tell
-whether it lacks any, so a delay of earlier rounds does not lengthen a round without one.
+Their times limit how long a round waits for updates that it lacks, and their completion rates tell
+whether it lacks any. So the effect of a delay ends with the first round that has none.
 """
 
 import math
@@ -32,6 +32,9 @@ _IGNORED_ROUND_COUNT = 2
 _PLANNED_COVERAGES = Coverage(0.97), Coverage(0.88, base_level=0.75, error_count=2)
 _MAX_COVERAGE_REDUCTION = 0.04
 _OVERRUN_MARGIN = 1.05
+# The budget takes only a part of an overrun, because devices fill it with work.
+_BUDGET_EXPONENT = 2 / 3
+_MAX_BUDGET_FACTOR = 1.5
 _UNPLANNED_COVERAGE = Coverage(0.995)
 # The largest of n arrivals is exceeded by one in n + 1, so it gets a margin of this over n.
 _SAMPLE_MARGIN = 20.0
@@ -59,16 +62,24 @@ def get_coverage_reduction(work_level: float) -> float:
     return _MAX_COVERAGE_REDUCTION * (1 - work_level)
 
 
-def estimate_overrun(recent: Sequence[RoundArrivals], work_level: float) -> float:
-    """Return how many times their budget the devices with a plan have needed, at least 1."""
-    ratios = [
-        cover_strata(strata, *_get_planned_coverages(work_level)) / item.budget.seconds
+def estimate_overrun(recent: Sequence[RoundArrivals], work_level: float) -> tuple[float, float]:
+    """Return the factors of `base_seconds` that give the planned close and the budget.
+
+    A device plans with what a delay leaves of its budget, so a lasting one would take most of its
+    examples. The budget grows only while the last round was later than its own budget.
+    """
+    rounds = [
+        (item.budget, cover_strata(strata, *_get_planned_coverages(work_level)))
         for item in recent
-        if item.budget.seconds and (strata := item.list_stratum_seconds(is_planned=True))
+        if item.budget.base_seconds and (strata := item.list_stratum_seconds(is_planned=True))
     ]
+    ratios = [seconds / (budget.base_seconds or math.inf) for budget, seconds in rounds]
     # One round alone may have been delayed.
-    ratio = statistics.median_low(ratios) if len(ratios) > 1 else 1.0
-    return _OVERRUN_MARGIN * ratio if ratio > 1 else 1.0
+    if len(ratios) < 2 or (ratio := statistics.median_low(ratios)) <= 1:
+        return 1.0, 1.0
+    budget, seconds = rounds[-1]
+    max_factor = _MAX_BUDGET_FACTOR if seconds > budget.min_close_seconds else 1.0
+    return _OVERRUN_MARGIN * ratio, min(math.pow(ratio, _BUDGET_EXPONENT), max_factor)
 
 
 def estimate_unplanned_seconds(recent: Sequence[RoundArrivals], work_level: float) -> float | None:

@@ -98,13 +98,15 @@ def choose_budget(
         seconds = min(seconds, _MAX_REPORT_INCREASE * previous.reported_seconds)
     if unplanned_seconds and sum(map(is_unplanned, members)) >= MIN_UNPLANNED_SHARE * len(members):
         seconds = max(seconds, unplanned_seconds)
-    seconds = round(min(seconds, config.deadline_seconds), 3)
-    close_seconds = min(seconds * estimate_overrun(recent, work_level), config.deadline_seconds)
+    base_seconds, close_seconds, seconds = (
+        round(min(factor * seconds, config.deadline_seconds), 3)
+        for factor in (1, *estimate_overrun(recent, work_level))
+    )
     return RoundBudget(
         seconds=seconds,
         reported_seconds=round(reported_seconds, 3),
-        base_seconds=seconds,
-        planned_close_seconds=round(close_seconds, 3),
+        base_seconds=base_seconds,
+        planned_close_seconds=close_seconds,
         unplanned_close_seconds=unplanned_seconds,
         download_size=download_size,
         upload_size=upload_size,

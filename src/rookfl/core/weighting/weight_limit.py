@@ -17,7 +17,7 @@ from rookfl.core.weighting.main_effects import Values
 
 _MAX_RELATIVE_WEIGHT = 12.0
 # A short budget leaves the heaviest devices with the noisiest updates (journal/shorter-rounds.md).
-_MAX_SHORT_RELATIVE_WEIGHT = 4.0
+_MAX_SHORT_RELATIVE_WEIGHT = 6.0
 # In multiples of the expected mean. It is lower, so that a round reaches its weight quorum.
 _MAX_EXPECTED_RELATIVE_WEIGHT = 10.0
 # A round risks missing a weight quorum only if a lower cap would remove this share of its weight.

@@ -48,4 +48,4 @@ async def test_round_closes_at_its_budget_and_refused_uploads_delay_a_later_clos
     assert all(r.closed_at - r.opened_at >= r.budget.planned_close_seconds for r in rounds)
     assert rounds[0].budget.planned_close_seconds == rounds[0].budget.seconds == 2
     assert rounds[-1].budget.planned_close_seconds > LATE_SECONDS
-    assert rounds[-1].budget.seconds == rounds[0].budget.seconds
+    assert rounds[-1].budget.base_seconds == rounds[0].budget.seconds

@@ -109,7 +109,7 @@ def test_slow_reports_lengthen_the_budget_only_from_their_second_cohort_on():
 def test_round_stays_open_while_all_devices_are_behind_their_plans():
     first, *_, last = run_rounds(Trait(time_factor=2))
     assert min(first.get_counted_share(), last.get_counted_share()) > 0.95
-    assert last.close_seconds > 1.5 * last.budget_seconds
+    assert last.budget_seconds > 1.1 * first.budget_seconds
 
 
 @pytest.mark.parametrize("work_level", [1 / 16, 0.5, 1.0])

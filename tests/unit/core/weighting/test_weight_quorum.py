@@ -105,6 +105,6 @@ def test_short_round_has_a_lower_limit_unless_the_job_sets_the_shares(monkeypatc
     config = CONFIG if has_shares else structs.replace(CONFIG, population_shares={})
     cell_counts = {(name, 0): count for name, count in INVITED_COUNTS.items()}
     plan = planning.derive_plan(config, LearningState(1.0), cell_counts, "none", is_short=True)
-    expected = get_weight_ratio(create_plan()) if has_shares else 4
+    expected = get_weight_ratio(create_plan()) if has_shares else 6
     assert get_weight_ratio(plan) == pytest.approx(expected, rel=0.01)
     assert bool(plan.weight_quorum) == has_shares
