@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import functools
 import ipaddress
 import os
 import select
@@ -196,12 +197,19 @@ class Channel:
             self._waiter.set_exception(TimeoutError(message))
 
 
+@functools.lru_cache(maxsize=1024)
+def _pack_address(host: str) -> bytes | None:
+    """Return None if `host` is a name."""
+    try:
+        return ipaddress.ip_address(host).packed
+    except ValueError:
+        return None
+
+
 def _require_host(session: SSL.Connection, host: str) -> None:
     """pyOpenSSL has no public call that checks the certificate's name."""
     parameters = Binding.lib.SSL_get0_param(session._ssl)
-    try:
-        address = ipaddress.ip_address(host).packed
-    except ValueError:
+    if (address := _pack_address(host)) is None:
         name = host.encode("idna")
         session.set_tlsext_host_name(name)
         is_set = Binding.lib.X509_VERIFY_PARAM_set1_host(parameters, name, len(name))
