@@ -42,4 +42,4 @@ The conformance kit's eight `cdn` scenarios add a 401, a redirect, `Retry-After`
 
 - A CDN that trickles bytes looks like a slow link, and is not left. After the response's head, the Python client waits for its usual 12 s of silence, and the others for 3 s.
 - A phone needs a second connection, and a third if 8 s pass before the opening. That is two round trips for a fast phone, which has time. A slow one has just fetched its catch-up.
-- The gain in CPU time was not measured on idle cores. Two runs with 600 invited verified their versions, but their load was saturated. [The profile](derived-files.md#cpu-time) suggests about 6 s per 6,000, and not the prototype's 24.
+- The gain in CPU time was not measured on idle cores. Two runs with 600 invited verified their versions, but their load was saturated. [The profile](derived-files.md#cpu-time) suggests 6 to 14 s per 6,000.

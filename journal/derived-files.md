@@ -55,7 +55,7 @@ Sending is at its floor. Milliseconds per MB on the sending thread, for bodies o
 
 In `benchmarks.production` with 600 invited, all TLS writes to phones were 6.3% of an aggregator's main thread, and the download handler 1.6%. That is
 at most 0.6 CPU-seconds per round for 0.42 GB, against a floor of about 0.2. The rest is the wake-ups of paced transfers. The handler was 4% until it stopped listing every copy for each request.
-Wrong guess: 24 s per 6,000, which assumed 2.4 MB per phone.
+By extrapolation, 6,000 phones cost 6 s at this run's 0.65 MB each, and 14 s at the 10 GB for which the prototype calculated 24 s.
 
 ## Bytes
 

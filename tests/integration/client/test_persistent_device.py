@@ -393,3 +393,14 @@ async def test_truncated_update_of_0_5_0_is_aborted(
         state_path.write_bytes(msgspec.msgpack.encode(state))
         assert (await device.run_round(fail_training)).round_result.outcome == "refused"
     assert [abort.reply["status"] for abort in proxy.list_exchanges("abort")] == ["aborted"]
+
+
+async def test_cdn_gets_no_token_and_its_failure_outlasts_a_call(create_job, create_device):
+    job = await create_job(1, 1, CONTENT, max_version=2, clip_norm=1000)
+    async with FaultProxy(job.cluster, [("cdn", "unauthenticated")], has_cdn=True) as proxy:
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while len(proxy.list_exchanges("upload")) < 2:
+                result = await create_device(job, proxy.urls).run_round(train_model)
+                await asyncio.sleep(result.next_call_delay_seconds)
+        await job.wait_for_values(2)
+    assert proxy.list_header_values("cdn", "Authorization") == [None]

@@ -187,18 +187,13 @@ class FailoverClient:
     ) -> None:
         """Complete `download`, or fetch at least its bytes before `end_offset`."""
 
-        def has_range() -> bool:
-            return end_offset is not None and (
-                end_offset <= download.received_size < (download.size or 0)
-            )
-
         async def attempt_download(url: str) -> None:
-            if has_range():
+            if download.has_range(end_offset):
                 return
             headers, started_at = download.create_headers(end_offset), self.clock()
             async with self._open_response("GET", url, headers, None) as response:
                 await download.read_response(url, response, started_at, self.clock)
-            if not has_range():
+            if not download.has_range(end_offset):
                 download.check_digest(url)
 
         if not download.is_complete:
