@@ -22,6 +22,8 @@ SETTINGS = {
     "row_beta": (0.25, "logit", 0.8),
     "row_epsilon": (0.04, "log", 0.6),
     "max_row_amplification": (1.7, "log", 0.3),
+    "tall_row_exponent": (0, "linear", 0.08),
+    "tall_beta1": (0.6, "logit", 0.4),
     "damping": (0.012, "log", 0.6),
     "tall_damping": (0.012, "log", 0.8),
     "second_tall_damping": (0.012, "log", 1.2),
@@ -236,9 +238,15 @@ class BatchedOptimizer:
             before, after = powers / divisors, values.square().mean(2, keepdim=True) + 1e-30
             factor = before.sum(1, keepdim=True) / after.sum(1, keepdim=True)
             values *= factor.minimum(settings.max_row_amplification**2 * before / after).sqrt()
+        if is_tall:
+            factors = (divisors / divisors.mean(1, keepdim=True)) ** (
+                settings.tall_row_exponent / 2
+            )
+            values = values * (factors / compute_power(factors).sqrt())
+        beta = settings.tall_beta1 if is_tall and width > 1 else settings.beta1
         previous = self.state.get((name, "first"), 0 * values)
-        first = self._update_average((name, "first"), values, settings.beta1)
-        step = first.lerp(values, settings.nesterov * (1 - settings.beta1))
+        first = self._update_average((name, "first"), values, beta)
+        step = first.lerp(values, settings.nesterov * (1 - beta))
         step = (step + settings.caution * values).clamp(step.clamp(max=0), step.clamp(min=0))
         share = row_count / max(row_count, self._row_count)
         shares = powers / (powers.sum(1, keepdim=True) + 1e-30)

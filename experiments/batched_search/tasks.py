@@ -137,5 +137,11 @@ class Task:
             rows = self._validation.expand(len(model["output.bias"]), -1, -1)
             logits = self.compute_logits(model, rows)
             logits[..., :first_word] = -1e9
-            results.append((logits.argmax(-1) == targets).sum(1) / (targets >= first_word).sum())
+            # On a CPU, NumPy is several times as fast.
+            if DEVICE == "cpu":
+                words = [part.float().numpy().argmax(-1) for part in logits[0].split(256)]
+                predictions = torch.from_numpy(np.concatenate(words))
+            else:
+                predictions = logits.argmax(-1)
+            results.append((predictions == targets).sum(1) / (targets >= first_word).sum())
         return 100 * torch.cat(results).cpu().numpy()
