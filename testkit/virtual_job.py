@@ -182,7 +182,7 @@ class VirtualJob:
         if not spacing:
             return []
         contents = (item and item.blobs[item.record.model_digest] for item in (self.latest, parent))
-        step = ModelStep(self.config, *contents)
+        step = ModelStep(self.config, *contents, self.latest.record.copy_lookahead or 0)
         files = [step.encode_copy(Grid(spacing, variant=index)) for index in range(VARIANT_COUNT)]
         return [decode_quantized(file) for file in files if file]
 

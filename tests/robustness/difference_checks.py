@@ -11,8 +11,9 @@ import numpy as np
 
 from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.aggregator.downloads.difference_encoder import encode_difference
-from rookfl.core.config import JobConfig
+from rookfl.core.optimizers.averaging import Averaging
 from rookfl.core.rounds.downloads import FAR_PREVIEW, NEAR_PREVIEW, SPACINGS, VARIANT_COUNT, Grid
+from rookfl.core.tensor_roles import decode_model
 from rookfl.protocol.differences import apply_difference
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.tensors import compute_digest, decode_tensors
@@ -26,21 +27,38 @@ _CODE_SPACINGS = {"float16": 2**-10, "int8": 1 / 127, "int4": 1 / 7, "int2": 1.0
 _SCALE_MARGIN = 1.14
 # A variant's grid may be this much coarser than `copy_spacing`, if int8 cannot hold the block.
 _MAX_SPACING_EXCESS = 1.5
+# A grid widens by this fraction per unit of `copy_lookahead`.
+_STEP_INCREASE = 0.4
 # The load's version 0 is random, so a large cohort trains it on this grid, in multiples of its RMS.
 _INITIAL_SPACING = 0.75
 _MIN_INITIAL_COHORT_SIZE = 300
 
 
-def iterate_coarse_copies(config: JobConfig, model: bytes, parent: bytes | None) -> Iterator[bytes]:
-    step = ModelStep(config, model, parent)
+def create_model_step(index: HistoryIndex, version: int) -> ModelStep:
+    models, lookahead = index.history.models, _get_lookahead(index, version)
+    return ModelStep(
+        index.run.config, models[version], models[version - 1] if version else None, lookahead
+    )
+
+
+def _get_lookahead(index: HistoryIndex, version: int) -> float:
+    manifest = index.manifests[version]
+    is_average = manifest.plan and manifest.plan.publishes_average
+    return Averaging().compute_lookahead(manifest.optimizer_step_count) if is_average else 0.0
+
+
+def iterate_coarse_copies(step: ModelStep) -> Iterator[bytes]:
     variants = [Grid(item, variant=index) for item in SPACINGS for index in range(VARIANT_COUNT)]
     return filter(None, map(step.encode_copy, [NEAR_PREVIEW, FAR_PREVIEW, *variants]))
 
 
 def check_trained_copies(
-    index: HistoryIndex, contents: dict[str, bytes], encodings: dict[str, str]
+    index: HistoryIndex,
+    contents: dict[str, bytes],
+    encodings: dict[str, str],
+    plain_digests: set[str],
 ) -> Violations:
-    """An assignment's copy is its model to within half a grid step, which no preview is."""
+    """An assignment's copy is its trained point to within half a grid step, unlike a preview."""
     checked_digests = set()
     for attempt in index.attempts.values():
         for exchange in itertools.chain.from_iterable(attempt.assignments.values()):
@@ -52,17 +70,18 @@ def check_trained_copies(
             if copy["version"] != version:
                 yield "P17", f"{subject}; expected {version}"
                 continue
-            model = decode_tensors(index.history.models[version])
+            model, roles = decode_model(index.run.config, index.history.models[version])
             parent = decode_tensors(index.history.models[version - 1]) if version else {}
-            spacing = _get_copy_spacing(index, version)
+            lookahead = 0.0 if digest in plain_digests else _get_lookahead(index, version)
+            spacing = _get_copy_spacing(index, version) * (1 + _STEP_INCREASE * lookahead)
             for name, values in decode_quantized(contents[digest]).items():
                 if not np.issubdtype(model[name].dtype, np.floating):
                     is_close = np.array_equal(values, model[name])
                 else:
-                    limits = _compute_error_limits(
-                        model[name], parent.get(name, 0), spacing, encodings[digest]
-                    )
-                    is_close = (np.abs(_split_blocks(values - model[name])) <= limits).all()
+                    steps = model[name].astype(float) - parent.get(name, 0)
+                    point = model[name] + lookahead * (roles[name] == "trained") * steps
+                    limits = _compute_error_limits(point, steps, spacing, encodings[digest])
+                    is_close = (np.abs(_split_blocks(values - point)) <= limits).all()
                 if not is_close:
                     yield "P17", f"{subject} whose tensor {name!r} is off its grid of {spacing}"
 
@@ -82,10 +101,10 @@ def _get_copy_spacing(index: HistoryIndex, version: int) -> float:
 
 
 def _compute_error_limits(
-    values: np.ndarray, parent: np.ndarray | int, spacing: float, encoding: str
+    values: np.ndarray, steps: np.ndarray, spacing: float, encoding: str
 ) -> np.ndarray:
     """Return half of each block's grid step: `spacing` times its RMS step, or a plain code."""
-    steps = _split_blocks(values.astype(float) - parent)
+    steps = _split_blocks(steps)
     lengths = _split_blocks(np.ones(values.size)).sum(axis=1)
     deviations = np.sqrt((steps**2).sum(axis=1) / lengths)
     deviations = np.maximum(deviations, np.sqrt((steps**2).sum() / values.size) / 4)

@@ -11,6 +11,7 @@ from rookfl.protocol.encodings import encode_quantized, find_exact_tensors
 from tests.robustness.difference_checks import (
     check_differences,
     check_trained_copies,
+    create_model_step,
     iterate_coarse_copies,
 )
 from tests.robustness.history import Exchange, LoadEnd, MemorySample, RoundKind
@@ -73,6 +74,7 @@ def check_downloads(index: HistoryIndex) -> Violations:
     configs = [index.run.config, *filter(None, (command.config for command in index.commands))]
     contents = {_compute_digest(content): content for content in history.models + history.manifests}
     encodings: dict[str, str] = {}
+    plain_digests = set()
     # By version: the digests of the model and of the copies that check-in replies offered.
     offered_digests = [{manifest.model_digest} for manifest in index.manifests]
     for read in index.reads:
@@ -86,16 +88,16 @@ def check_downloads(index: HistoryIndex) -> Violations:
             copy = encode_quantized(tensors, encoding, exact_tensors)
             if (digest := _compute_digest(copy)) in unknown_digests:
                 contents[digest], encodings[digest] = copy, encoding
+                plain_digests.add(digest)
                 unknown_digests.remove(digest)
         if unknown_digests:
-            parent = history.models[version - 1] if version else None
-            for copy in iterate_coarse_copies(index.run.config, model, parent):
+            for copy in iterate_coarse_copies(create_model_step(index, version)):
                 if (digest := _compute_digest(copy)) in unknown_digests:
                     contents[digest], encodings[digest] = copy, "int8"
                     unknown_digests.remove(digest)
         for digest in sorted(unknown_digests):
             yield "P17", f"{digest} was offered as version {version}, but is no copy of it"
-    yield from check_trained_copies(index, contents, encodings)
+    yield from check_trained_copies(index, contents, encodings, plain_digests)
     yield from check_differences(index, contents)
 
     @functools.cache

@@ -13,7 +13,6 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.core.aggregation.clipping import compute_unit_scale
 from rookfl.core.aggregation.exact_sums import has_unchecked_outlier
 from rookfl.core.aggregation.tensor_scales import expand_tensor_scales, list_exact_indices
@@ -31,6 +30,7 @@ from tests.programs import require_program
 from tests.robustness import class_checks, command_checks, repeat_checks, secure_checks
 from tests.robustness.checker import check_history
 from tests.robustness.deltas import OUTLIER_PREFIX, create_body, decode_delta
+from tests.robustness.difference_checks import create_model_step
 from tests.robustness.history import (
     AuditLog,
     CallCounts,
@@ -515,7 +515,7 @@ def test_assignment_of_a_preview_is_caught(history):
     index = HistoryIndex(history)
     attempt = next(item for item in index.attempts.values() if item.version == 2)
     check_in = next(iter(attempt.assignments.values()))[0]
-    step = ModelStep(index.run.config, history.models[1], history.models[0])
+    step = create_model_step(index, 1)
     preview = {"version": 1, "digest": compute_digest(step.encode_copy(FAR_PREVIEW))}
     changed = replace(check_in, reply=check_in.reply | {"quantized_model": preview})
     events = [changed if event is check_in else event for event in history.events]

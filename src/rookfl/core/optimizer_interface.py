@@ -53,6 +53,8 @@ class StepInput:
     metrics: Mapping[str, float] = field(default_factory=dict)
     # A job without privacy has the default.
     release: ReleaseInfo = field(default_factory=ReleaseInfo)
+    # `RoundPlan.publishes_average`, which only the default optimizer's jobs have.
+    publishes_average: bool = False
 
     def get_moment(self, name: str) -> Vector:
         """Return a tensor of `state` in float64, or 0 if there is none."""

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.core.config import JobConfig
+from rookfl.core.optimizers.averaging import compute_step_ratio
 from rookfl.core.rounds.downloads import NO_VARIANT, VARIANT_COUNT, Grid
 from rookfl.core.tensor_roles import resolve_roles
 from rookfl.protocol.encodings import encode_blocks, find_exact_tensors, select_quantized_tensors
@@ -39,7 +40,11 @@ _MAX_FLOAT_BITS = 0x7F7FFFFF
 class ModelStep:
     """A published model and its parent, from the bytes of both. A random version 0 has none."""
 
-    def __init__(self, config: JobConfig, content: bytes, parent_content: bytes | None) -> None:
+    def __init__(
+        self, config: JobConfig, content: bytes, parent_content: bytes | None, lookahead: float = 0
+    ) -> None:
+        """`lookahead` is the model's `VersionRecord.copy_lookahead`."""
+        self._lookahead = lookahead
         self._model = view_tensors(content)
         roles = resolve_roles(config, self._model, get_metadata(content))
         exact_tensors = find_exact_tensors(config, self._model, roles, is_download=True)
@@ -62,12 +67,21 @@ class ModelStep:
         """Return an int8 file with the layout of the plain copy, or None if there is none."""
         if not self._shapes:
             return None
+        grid = Grid(
+            grid.spacing * compute_step_ratio(self._lookahead),
+            grid.extrapolation + self._lookahead,
+            grid.variant,
+        )
         stored_tensors = dict(self._model)
         for name in self._shapes:
             stored_tensors[name] = self._quantize_tensor(name, grid)
         for name in self._parent.keys() - self._shapes.keys():
             spacing = _SMALL_TENSOR_FRACTION * self._compute_spacings(name, grid).min()
-            stored_tensors[name] = _round_values(self._model[name], spacing)
+            values = self._model[name]
+            if self._lookahead:
+                step = values.astype(float) - self._parent[name].reshape(values.shape)
+                values = np.clip(values + grid.extrapolation * step, -_MAX_FLOAT, _MAX_FLOAT)
+            stored_tensors[name] = _round_values(np.asarray(values, np.float32), spacing)
         return encode_blocks(stored_tensors, "int8", self._shapes)
 
     def _quantize_tensor(self, name: str, grid: Grid) -> Blocks:

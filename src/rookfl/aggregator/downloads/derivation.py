@@ -177,7 +177,8 @@ class FileDeriver:
     ) -> ModelStep:
         content = await self._caches.load_model(job_id, record)
         parent_content = None if parent == record else await self._caches.load_model(job_id, parent)
-        return await asyncio.to_thread(ModelStep, settings.config, content, parent_content)
+        arguments = settings.config, content, parent_content, record.copy_lookahead or 0
+        return await asyncio.to_thread(ModelStep, *arguments)
 
     async def _derive_copy(self, copy: Copy) -> DerivedBytes | None:
         job_id, record, parent, kind, settings = copy

@@ -16,7 +16,7 @@ from rookfl.coordinator.leader.throttle import RoundThrottle
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.outliers import choose_relaxation
-from rookfl.core.aggregation.planning import count_cells, derive_plan, plan_round
+from rookfl.core.aggregation.planning import add_averaging, count_cells, derive_plan, plan_round
 from rookfl.core.records.manifest import Manifest
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import guard, transitions
@@ -65,6 +65,7 @@ class TrainingTask(Task):
             plan = await asyncio.to_thread(
                 derive_plan, config, state, cells, relaxation, bool(is_short)
             )
+            plan = add_averaging(plan, config, members, early.budget)
             return TaskPlan(plan, early.device_classes, early.budget)
         budget = await self._budgets.choose_budget(job, latest, cohort)
         plan, device_classes = await asyncio.to_thread(

@@ -30,6 +30,7 @@ from rookfl.core.records.evaluation import Evaluation
 from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan, UpdateEntry
 from rookfl.core.records.outliers import OutlierEntry, Relaxation
 from rookfl.core.records.secure import SecureRecord
+from rookfl.core.settings.optimizer import AdaptiveConfig, WhitenedConfig
 from rookfl.core.tensor_roles import resolve_roles
 from rookfl.core.weighting import direction_classes, round_weights
 from rookfl.core.weighting.device_classes import OLD_CLIENT_CLASS, classify_members, classify_update
@@ -43,6 +44,9 @@ def create_learning_state(config: JobConfig, initial_model: Tensors) -> Learning
     return LearningState(config.clip_norm, tensor_scales=scales)
 
 
+_MIN_COPY_SHARE = 0.75
+
+
 def plan_round(
     config: JobConfig,
     state: LearningState,
@@ -54,7 +58,18 @@ def plan_round(
     device_classes = classify_members(config, members, budget)
     cell_counts = count_cells(members, device_classes)
     plan = derive_plan(config, state, cell_counts, relaxation, bool(budget and budget.is_short))
-    return plan, device_classes
+    return add_averaging(plan, config, members, budget), device_classes
+
+
+def add_averaging(
+    plan: RoundPlan, config: JobConfig, members: Sequence[Member], budget: RoundBudget | None
+) -> RoundPlan:
+    """Publish the average only if most devices will train coarse copies, which look ahead of it."""
+    is_adaptive = isinstance(config.optimizer, AdaptiveConfig | WhitenedConfig)
+    if not (is_adaptive and budget and budget.copy_spacing):
+        return plan
+    is_common = sum(item.can_prefetch for item in members) >= _MIN_COPY_SHARE * len(members)
+    return structs.replace(plan, publishes_average=is_common or UNSET)
 
 
 def count_cells(members: Sequence[Member], device_classes: Sequence[int]) -> Counter[Cell]:

@@ -133,6 +133,7 @@ def compute_steps(
     evaluation: Evaluation | None = None,
     release: ReleaseInfo | None = None,
     tied_groups: TiedGroups = (),
+    publishes_average: bool = False,
 ) -> tuple[Tensors, Tensors]:
     """Return each tensor's step and the next state. The optimizer receives those of `schema`."""
     steps = tensors.split_vector(mean_delta, delta_schema)
@@ -161,6 +162,7 @@ def compute_steps(
             update_norm,
             metrics,
             release=release or ReleaseInfo(),
+            publishes_average=publishes_average,
         )
         step, state = optimizer.compute_step(inputs)
         for name, tensor in tensors.split_vector(step, schema).items():

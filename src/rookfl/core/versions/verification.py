@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from msgspec import structs
+
 from rookfl.core.aggregation import clipping
 from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements
 from rookfl.core.aggregation.secure_statistics import is_tail_possible, summarize_masked_metrics
@@ -241,6 +243,8 @@ def _verify_weights(arithmetic: Arithmetic, manifest: Manifest, parent: Manifest
     expected_plan = arithmetic.derive_plan(
         config, parent.learning_state, invited_counts, relaxation, *arithmetic.get_plan_inputs(plan)
     )
+    # It follows from the devices' reports, which no manifest has.
+    expected_plan = structs.replace(expected_plan, publishes_average=plan.publishes_average)
     _require(
         arithmetic.remove_tensor_rules(plan, config)
         == arithmetic.remove_tensor_rules(expected_plan, config),

@@ -22,6 +22,7 @@ from rookfl.core.optimizers.adaptive import (
     compute_width_factor,
     quantize_tensor,
 )
+from rookfl.core.optimizers.averaging import Averaging
 from rookfl.core.optimizers.preconditioner import TINY
 from rookfl.core.optimizers.rate_control import Measurements, RateState
 from rookfl.core.optimizers.step_bounds import compute_decay_factors
@@ -46,7 +47,7 @@ class AdaptiveOptimizer:
 class _StepComputation(StepComputation):
     def __init__(self, optimizer: AdaptiveOptimizer, inputs: StepInput) -> None:
         self._rules = rules = optimizer.rules
-        self._late_average_fraction = rules.late_average_fraction
+        self._averaging = Averaging(0.65, rules.late_average_fraction, 6)
         super().__init__(optimizer.config, inputs)
         self._is_bounded = rules.bounds_adaptive_steps and not self._is_untrained
         if rules.bounds_adaptive_steps:
