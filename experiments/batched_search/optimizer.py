@@ -49,6 +49,7 @@ SETTINGS = {
     "reference_row_count": (128, "log", 0.6),
     "relative_step": (2, "log", 0.4),
     "weight_decay": (0.19, "log", 0.35),
+    "decay_saturation": (0, "linear", 0.5),
     "tall_decay": (1, "log", 0.5),
     "average_fraction": (0.65, "logit", 0.4),
     "average_order": (6, "log", 0.25),
@@ -259,6 +260,7 @@ class BatchedOptimizer:
             scale = 0.85 * 0.3**0.5 * (rms / 0.3) ** settings.rms_exponent
             scale = scale * share**settings.share_exponent * settings.tall_scale**is_tall
             decay = (settings.weight_decay * settings.tall_decay**is_tall * rate**2).clamp(max=1)
+            decay = decay / (1 + settings.decay_saturation * rate**2)
             decay = decay * gain.clamp(max=1) ** 2 * factor * second / divisors
         scale = gain * scale * factor
         slope = sum_products(delta, first).maximum(0.35 * sum_products(delta, values).clamp(min=0))
