@@ -30,9 +30,6 @@ _ROOT_TOLERANCE = 1e-10
 # A function of a block takes as long as a pass over this many rows.
 _MAPPED_BLOCK_COST = 1024
 
-# In units of the mean power of a matrix's values.
-_VALUE_DAMPING = 0.27
-
 _GAIN_DECAY = 0.95
 # Limits the eigenvalues of a log gain to 1 / (2 * sqrt(this)).
 _GAIN_SATURATION = 0.05
@@ -120,10 +117,12 @@ def normalize_values(
     previous: NDArray[np.float32],
     row_powers: NDArray[np.float32],
     weight: float,
+    damping: float,
 ) -> NDArray[np.float32]:
     """Divide each of `values` by the damped root of the moving average of its squared sample.
 
     Return `row_powers` with those averages appended, which `previous` has unless `weight` is 1.
+    `damping` is in units of their mean.
     """
     row_count, column_count = values.shape
     powers, total = np.empty((row_count, 1 + column_count), np.float32), 0.0
@@ -138,7 +137,7 @@ def normalize_values(
     mean = total / values.size + TINY
     for row in range(row_count):
         for column in range(column_count):
-            values[row, column] /= math.sqrt(powers[row, 1 + column] / mean + _VALUE_DAMPING)
+            values[row, column] /= math.sqrt(powers[row, 1 + column] / mean + damping)
     return powers
 
 

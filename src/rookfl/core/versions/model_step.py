@@ -17,7 +17,7 @@ from rookfl.core.optimizer_interface import (
     Vector,
 )
 from rookfl.core.optimizers import dispatch
-from rookfl.core.optimizers.whitened import convert_to_adaptive, is_model_trained, scale_state
+from rookfl.core.optimizers.whitened import convert_to_adaptive, scale_state
 from rookfl.core.privacy.optimizer import PrivateOptimizer
 from rookfl.core.records.evaluation import Evaluation
 from rookfl.core.records.manifest import Manifest
@@ -204,14 +204,14 @@ def add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
 
 def compile_optimizers() -> None:
     """Compile every loop now, so that no publication waits for the compiler."""
-    model: Tensors = {"matrix": np.ones((9, 8), np.float32), "vector": np.ones(8, np.float32)}
-    is_model_trained(model)
-    for optimizer in (
-        dispatch.create_optimizer(AdaptiveConfig()),
-        PrivateOptimizer(resolve_whitened_config(WhitenedConfig())),
+    model: Tensors = {"matrix": np.eye(9, 8, dtype=np.float32), "vector": np.ones(8, np.float32)}
+    for optimizer, metrics in (
+        (dispatch.create_optimizer(AdaptiveConfig()), {}),
+        (dispatch.create_optimizer(AdaptiveConfig()), {"accuracy": 0.0, "loss": 9.0}),
+        (PrivateOptimizer(resolve_whitened_config(WhitenedConfig())), {}),
     ):
         state: Tensors = {}
         for number in (1, 2):
             release = ReleaseInfo(1.0, number, random_tensors=("matrix",))
-            inputs = StepInput(model, np.full(80, -0.01), state, number, 1.0, release=release)
+            inputs = StepInput(model, np.full(80, -0.01), state, number, 1.0, 1.0, metrics, release)
             _, state = optimizer.compute_step(inputs)

@@ -68,7 +68,7 @@ class _StepComputation(StepComputation):
         }
         return small_initialization.find_untrained_tensors(parameters, self._deltas, inputs.metrics)
 
-    def _has_value_powers(self, delta: Matrix) -> bool:
+    def _has_value_powers(self, name: str) -> bool:
         return False
 
     def _has_bounds(self, name: str) -> bool:
