@@ -28,7 +28,7 @@ _SCALE_MARGIN = 1.14
 # A variant's grid may be this much coarser than `copy_spacing`, if int8 cannot hold the block.
 _MAX_SPACING_EXCESS = 1.5
 # A grid widens by this fraction per unit of `copy_lookahead`.
-_STEP_INCREASE = 0.4
+_STEP_INCREASE = 0.25
 # The load's version 0 is random, so a large cohort trains it on this grid, in multiples of its RMS.
 _INITIAL_SPACING = 0.75
 _MIN_INITIAL_COHORT_SIZE = 300

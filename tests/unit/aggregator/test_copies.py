@@ -126,3 +126,13 @@ def test_only_a_slow_device_with_enough_time_catches_up():
 
 def test_private_job_has_plain_copies():
     assert choose_spacing(privacy=PrivacyConfig(epsilon=5.0, delta=1e-6)) == 0.0
+
+
+def test_copies_of_an_average_extrapolate_only_its_trained_tensors():
+    parent, model = (item | {"running_var": np.abs(item["bias"])} for item in create_versions(2))
+    step = ModelStep(JobConfig(), encode_tensors(model), encode_tensors(parent), lookahead=2.0)
+    copies = [decode_quantized(file) for file in encode_variants(step, 3.0)]
+    for name in ("w", "bias"):
+        point = 3 * model[name] - 2 * parent[name]
+        assert np.abs(np.mean([copy[name] for copy in copies], 0) - point).max() < 1.2 * STEP
+    np.testing.assert_array_equal(copies[0]["running_var"], model["running_var"])

@@ -12,7 +12,7 @@ from typing import NamedTuple
 _FIRST_LATE_STEP, _LAST_LATE_STEP = 30, 50
 _MIN_WEIGHT = 0.08
 # The trained point's step exceeds the average's by about this fraction per unit of lookahead.
-_STEP_INCREASE = 0.4
+_STEP_INCREASE = 0.25
 
 
 class Averaging(NamedTuple):

@@ -1,0 +1,59 @@
+"""A published average, and the point ahead of it that devices train."""
+
+import numpy as np
+import pytest
+
+from rookfl.core.aggregation.planning import plan_round
+from rookfl.core.config import AverageConfig, JobConfig
+from rookfl.core.devices.readiness import Member
+from rookfl.core.optimizer_interface import StepInput
+from rookfl.core.optimizers.averaging import Averaging
+from rookfl.core.optimizers.dispatch import create_optimizer
+from rookfl.core.records.budgets import RoundBudget
+from rookfl.core.records.manifest import LearningState
+from testkit.reference.optimizers import compute_lookahead, compute_reference_step
+
+CHANCE_METRICS = {"accuracy": 0.01, "loss": 4.6}
+
+
+def test_lookahead_of_the_average_is_the_point_that_is_published_otherwise():
+    generator, config = np.random.default_rng(0), JobConfig().optimizer
+    model = {"w": np.float32(generator.normal(0, 0.3, (40, 12)))}
+    signal, optimizer = generator.normal(size=480), create_optimizer(config, has_differences=True)
+    state, moments, mixed_state, average, point = {}, {}, {}, 0, 0
+    for number in range(1, 13):
+        delta = 1e-3 * (signal + generator.normal(size=480))
+        arguments = number, 3000.0, 0.5, CHANCE_METRICS
+        inputs = StepInput(model, delta, state, *arguments, publishes_average=True)
+        step, state = optimizer.compute_step(inputs)
+        mixed_step, mixed_state = optimizer.compute_step(
+            StepInput(model, delta, mixed_state, *arguments)
+        )
+        expected, moments = compute_reference_step(
+            *(config, {"w": (40, 12)}, np.float64(model["w"]).ravel(), moments, delta, *arguments),
+            has_differences=True,
+            publishes_average=True,
+        )
+        np.testing.assert_allclose(step, expected, atol=2**-21 * np.abs(expected).max())
+        average, point = average + step, point + mixed_step
+        lookahead = Averaging().compute_lookahead(number)
+        np.testing.assert_allclose(average + lookahead * step, point, atol=1e-5)
+    assert lookahead == pytest.approx(compute_lookahead(12))
+    assert lookahead > 0.5
+
+
+@pytest.mark.parametrize(
+    ("config", "spacing", "prefetching_count", "is_expected"),
+    [
+        (JobConfig(), 3.0, 8, True),
+        (JobConfig(), 3.0, 7, False),
+        (JobConfig(), 0.0, 10, False),
+        (JobConfig(optimizer=AverageConfig()), 3.0, 10, False),
+    ],
+)
+def test_average_is_published_only_if_most_devices_train_ahead_of_it(
+    config, spacing, prefetching_count, is_expected
+):
+    members = [Member("en", can_prefetch=index < prefetching_count) for index in range(10)]
+    plan, _ = plan_round(config, LearningState(1.0), members, RoundBudget(copy_spacing=spacing))
+    assert bool(plan.publishes_average) == is_expected
