@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 import numpy as np
+import pytest
 
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.settings.optimizer import AdaptiveConfig
@@ -132,6 +133,24 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
     # This client does not hold the base.
     file = second[1].assignment.download
     assert compute_digest(await Device(job, "other").client.download_model(file)) == file.digest
+
+
+async def test_devices_train_ahead_of_a_published_average(create_job):
+    settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
+    job = await create_job(4, 4, draw_values(0, 0.01), optimizer=AdaptiveConfig(), **settings)
+    await open_round(job, await invite_cohort(job, "first"))
+    versions = []
+    for version in range(1, 7):
+        cohort = await invite_cohort(job, f"cohort{version}")
+        await job.report_updates(*[(draw_values(1, STEP), 1)] * 4)
+        versions.append(np.array((await job.wait_for_values(version))["w"]))
+        await open_round(job, cohort)
+
+    record, step = (await job.operator.get_job(job.job_id)).latest, versions[-1] - versions[-2]
+    content = await cohort[0].client.download_model(cohort[0].assignment.download)
+    offset = decode_quantized(content)["w"] - versions[-1]
+    assert record.copy_lookahead == pytest.approx(0.35 * 5 / 6)
+    assert offset @ step / (step @ step) == pytest.approx(record.copy_lookahead, abs=0.05)
 
 
 async def test_urls_name_the_cdn_and_a_device_falls_back_to_its_entry_urls(tmp_path, transport):
