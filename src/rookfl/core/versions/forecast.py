@@ -90,7 +90,7 @@ class JobUsage:
 
 
 def estimate_version_sizes(config: JobConfig, model_size: int) -> VersionSizes:
-    """Assume an int64 sum, and an optimizer state of up to 3 model sizes (the default has 2.7)."""
+    """Assume an int64 sum, and an optimizer state of 3 model sizes (the default has 2 to 3.2)."""
     manifest_bytes = 2 * _BLOCK_SIZE + _COMPRESSED_ENTRY_SIZE * config.quorum
     return VersionSizes(manifest_bytes, model_size, (2 + 3) * model_size)
 
