@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from rookfl.core.aggregation.planning import plan_round
-from rookfl.core.config import AdaptiveConfig, AverageConfig, JobConfig
+from rookfl.core.config import AverageConfig, JobConfig
 from rookfl.core.devices.readiness import Member
 from rookfl.core.devices.selection import format_stratum
 from rookfl.core.optimizer_interface import StepInput
@@ -17,9 +17,8 @@ from testkit.reference.optimizers import compute_lookahead, compute_reference_st
 CHANCE_METRICS = {"accuracy": 0.01, "loss": 4.6}
 
 
-@pytest.mark.parametrize("weight_decay", [0, 0.19])
-def test_lookahead_of_the_average_is_the_point_that_is_published_otherwise(weight_decay):
-    generator, config = np.random.default_rng(0), AdaptiveConfig(weight_decay=weight_decay)
+def test_lookahead_of_the_average_is_the_point_that_is_published_otherwise():
+    generator, config = np.random.default_rng(0), JobConfig().optimizer
     model = {"w": np.float32(generator.normal(0, 0.3, (40, 12)))}
     signal, optimizer = generator.normal(size=480), create_optimizer(config, has_differences=True)
     state, moments, mixed_state, average, point = {}, {}, {}, 0, 0
@@ -40,8 +39,7 @@ def test_lookahead_of_the_average_is_the_point_that_is_published_otherwise(weigh
         average, point = average + step, point + mixed_step
         lookahead = Averaging().compute_lookahead(number)
         # A row that only shrinks counts as a penalty, which is not averaged.
-        # The model is constant here, so only the average's run decays a moving point.
-        assert weight_decay or np.abs(average + lookahead * step - point).max() < 5e-3
+        np.testing.assert_allclose(average + lookahead * step, point, atol=5e-3)
     assert lookahead == pytest.approx(compute_lookahead(12))
     assert lookahead > 0.5
 
