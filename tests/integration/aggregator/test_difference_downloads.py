@@ -137,7 +137,8 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
 
 async def test_devices_train_ahead_of_a_published_average(create_job):
     settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
-    job = await create_job(4, 4, draw_values(0, 1), optimizer=AdaptiveConfig(), **settings)
+    settings |= {"optimizer": AdaptiveConfig(), "accelerated_optimizer": True}
+    job = await create_job(4, 4, draw_values(0, 1), **settings)
     await open_round(job, await invite_cohort(job, "first"))
     versions = []
     for version in range(1, 7):

@@ -67,15 +67,16 @@ def create_optimizer(
     download_encoding: str = "float32",
     upload_encoding: str = "float32",
     has_differences: bool = False,
+    normalizes_values: bool = False,
 ) -> ServerOptimizer:
     """For a job without privacy. Raises `OptimizerError`, as a plugin's `compute_step` does."""
-    transfers = download_encoding, upload_encoding, has_differences
+    options = download_encoding, upload_encoding, has_differences, normalizes_values
     match config:
         case AdaptiveConfig():
-            return AdaptiveOptimizer(config, *transfers)
+            return AdaptiveOptimizer(config, *options)
         case WhitenedConfig():
             adaptive_config = convert_to_adaptive(resolve_whitened_config(config))
-            return AdaptiveOptimizer(adaptive_config, *transfers)
+            return AdaptiveOptimizer(adaptive_config, *options)
         case YogiConfig():
             return YogiOptimizer(config)
         case AdamConfig():
