@@ -37,7 +37,7 @@ So the prototype failed on real text because it dropped the rows' whitening and 
 | And a history of four differences in layers | 54.63 | 15.47 | 14.92 | 47.7 |
 | Instead of that, a rate of 0.87 over 48 rounds | 54.48 | 15.49 | 14.95 | 47.9 |
 
-Only the first two changes were kept, so no constant changed. The history would add four model sizes to the state, and eight triples would multiply the derived files by eight.
+Only the first two changes were built, as `accelerated_optimizer`, and no constant changed. The history would add four model sizes to the state, and eight triples would multiply the derived files by eight.
 On the 8 MB LSTM (one seed, round 30), no change had 15.57, the recipe 15.68, a rate of 0.7 15.65 and a five times larger row epsilon 15.55.
 The deflation of wide layers was not built: it had saved 2 of 16 rounds on the 8 MB preset, but nothing on that LSTM.
 
@@ -52,3 +52,28 @@ With 0.4 per unit, the difference from a near preview had 1.10 to 1.22 bits per 
 The second moment slowed ten tests of fine-tuning, in which a few values must move far: one kept an error of 0.44 (limit 0.15). Wrong guess: that decorrelation leaked the step into unused values; zeroing those changed nothing.
 It therefore applies only after a start at chance level, and its damping grows as the updates get few. It adds up to one model size to the state.
 
+## Complete rounds
+
+In process, with test users, a gap of 1 s, the short budgets of commit fd845bec and seeds 11 to 15, which chose nothing. An entry is the round from which the target is kept; runs ended 1 to 10 rounds later.
+The draft widened its grids by 0.4 per unit and had a constant damping.
+
+| | Synthetic (55.27) | LSTM (15.44) | Transformer (15.36) |
+|---|---|---|---|
+| Off | 29, 31, 30, 28, 29 | 22, 25, 25, 24 | 46, 45 |
+| The average alone, seed 11 | 28 | 26 | |
+| The draft, from seed 11 | 24, 26, 26 | 22, 25 | 45 |
+| The draft, with today's grids and the weight decay applied to the trained point | 23, over 27, 26 | 23, 24, 23 | 44 |
+| **On** | 28, 26, 26 (seeds 12, 14, 15) | 23, 24 (seeds 13, 14) | 39 (seed 12) |
+
+On those three synthetic seeds the setting takes 174 s and 277 GB instead of 194 s and 306 GB.
+
+After 180 rounds with the setting, eight generated cases (seven of seed 6173, and `tiers-0-lstm` of 8821) ended between 0.25 below and 0.10 above [format 6's table](format-6-generality.tsv), whose budgets were longer.
+The worst, `slow-text-3-bilinear`, is 0.54 below d4def0b; no paired run separated the setting from the budgets.
+
+## Why it is off
+
+A default must gain on both real-text models. The transformer gained 1 to 6 rounds, but the LSTM's mean over four seeds is 23.5 rounds against 24.0, which is noise.
+The LSTM is 0.1 to 0.5 points ahead at round 15 and level from round 20. The likely cause is that the budget grows from version 12: with less noise to remove, the average's lag costs what it gains.
+
+Real text seems limited by its examples and not by the optimizer. None of the single changes above gained more than 0.15 points on it, and twenty rounds hold about a sixth of the corpus, where one centralized epoch scores only 16.5.
+More effective examples per second are the lever to try next. The transformer's complete rounds also start slowly (1.8% at round 5 for seed 11, against 10% with pooled gradients), for an unknown reason.

@@ -1,1 +1,1 @@
-"""Searches the default optimizer's constants on a GPU."""
+"""Compares and searches settings of the default optimizer (journal/published-average.md)."""

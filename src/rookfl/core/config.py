@@ -145,7 +145,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     min_row_fraction: Literal["auto"] | Annotated[float, Meta(ge=1 / 64, le=1)] = "auto"
 
     # `adaptive` publishes the average of its iterates, and normalizes each value of a random
-    # model's layers. That saves about 14% of the synthetic benchmark's rounds. It is off because a
+    # model's layers. That saves 9 to 16% of the synthetic benchmark's rounds. It is off because a
     # real-text LSTM gained nothing beyond noise. Turn it on if it wins a trial with your own model
     # (journal/published-average.md).
     accelerated_optimizer: bool = False
