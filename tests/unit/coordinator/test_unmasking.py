@@ -66,6 +66,7 @@ async def test_early_list_is_endorsed_only_once_it_is_sealed(phase, digest, erro
     await asyncio.sleep(0.05)
     assert not task.done()
     view.snapshot = create_snapshot(phase, structs.replace(HEAD, digest=digest))
+    view.events.changed.notify()
     with pytest.raises(error_type):
         await task
 
