@@ -23,7 +23,7 @@ from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member
-from rookfl.core.privacy.plan import bound_plan
+from rookfl.core.privacy.plan import bound_plan, choose_weight_cap
 from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.evaluation import Evaluation
@@ -99,7 +99,7 @@ def derive_plan(
     plan = structs.replace(plan, is_short=is_short)
     plan = round_weights.add_weights(config, state, plan, cell_counts)
     if config.privacy:
-        plan = bound_plan(plan)
+        plan = bound_plan(plan, choose_weight_cap(config, plan))
     return structs.replace(plan, secure=plan_encoding(config, state, plan))
 
 

@@ -12,6 +12,7 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl.core.aggregation.metric_weights import plan_metric_factors
 from rookfl.core.aggregation.outliers import digest_training
 from rookfl.core.config import JobConfig
+from rookfl.core.privacy.plan import list_invited_weights
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.core.records.secure import SecurePlan, SecureState
 from rookfl.core.secure.parameters import MAX_WORD_RMS, PLANNED_SPAN
@@ -100,8 +101,7 @@ def estimate_worst_error(config: JobConfig, plan: RoundPlan, secure: SecurePlan)
 
 def _list_corrections(plan: RoundPlan) -> list[int]:
     """Return the correction weight of each invited device, in ascending order."""
-    cells = [item for stratum in plan.strata.values() for item in stratum.get_classes().values()]
-    return sorted(c.correction_weight for c in cells for _ in range(c.invited_count)) or [1]
+    return list_invited_weights(plan) or [1]
 
 
 def advance_encoding(

@@ -21,7 +21,7 @@ from rookfl.core.legacy.secure_scales import (
     raise_retry_clip_norm,
 )
 from rookfl.core.legacy.weighting import format_2, format_3, format_4
-from rookfl.core.privacy.plan import bound_plan
+from rookfl.core.privacy.plan import bound_plan, list_invited_weights
 from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.evaluation import Evaluation
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
@@ -59,7 +59,8 @@ def derive_plan(
         # A private job of release 0.2.0 has stored other factors, which its plans do not use.
         scales = {name: scale for name, scale in state.tensor_scales.items() if scale == 0}
         plan = structs.replace(plan, tensor_scales=scales)
-        plan = bound_plan(plan, get_rules(config).private_weight_quantile)
+        weights, quantile = list_invited_weights(plan), get_rules(config).private_weight_quantile
+        plan = bound_plan(plan, weights[int(quantile * len(weights))])
     plan = structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
     plan = structs.replace(plan, clip_norm=limit_fixed_clip_norm(config, state, plan))
     secure = plan_encoding(config, state.secure, plan, relaxation)

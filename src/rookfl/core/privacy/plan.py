@@ -1,34 +1,49 @@
 """The plan of a private round, in which no device can contribute more than a fixed bound."""
 
+import bisect
+import itertools
 import math
 
 from msgspec import structs
 
-from rookfl.core.config import JobConfig
+from rookfl.core.config import JobConfig, WhitenedConfig
 from rookfl.core.records.manifest import ClassPlan, RoundPlan, StratumPlan
 
 _MAX_CORRECTION_WEIGHT = 256
-# journal/private-weights.md has the measurements.
-_CAP_QUANTILE = 0.9
+# Bias harms a trained model, and noise slows a random one (journal/private-accuracy.md).
+_CAP_QUANTILE, _RANDOM_START_QUANTILE = 0.9, 0.7
 # The fixed-point norm of a clipped update. It leaves room for the noise in the int64 sum.
 _FIXED_POINT_NORM = 2**24
 # Covers the floating-point error of an update's norm and of its scaling.
 _NORM_TOLERANCE = 1 + 2**-16
 
 
-def bound_plan(plan: RoundPlan, quantile: float = _CAP_QUANTILE) -> RoundPlan:
-    """Cap the correction weights at a quantile of the invited devices' weights.
-
-    The noise is proportional to the largest weight. Without the cap, the few devices of the
-    slowest stratum would multiply it for all.
-    """
-    weights = sorted(
+def list_invited_weights(plan: RoundPlan) -> list[int]:
+    """Return the correction weight of each invited device, in ascending order."""
+    return sorted(
         item.correction_weight
         for stratum in plan.strata.values()
         for item in stratum.get_classes().values()
         for _ in range(item.invited_count)
     )
-    cap = weights[int(quantile * len(weights))]
+
+
+def choose_weight_cap(config: JobConfig, plan: RoundPlan) -> int:
+    """Return a quantile of the weights of the updates that are expected to arrive.
+
+    A weight is about the inverse of a completion rate. Where the slowest tenth of the invited
+    devices rarely finish, their weight as the cap would multiply the noise for all.
+    """
+    weights = list_invited_weights(plan)
+    counts = list(itertools.accumulate(1 / weight for weight in weights))
+    optimizer = config.optimizer
+    is_random = isinstance(optimizer, WhitenedConfig) and optimizer.fine_tune is False
+    quantile = _RANDOM_START_QUANTILE if is_random else _CAP_QUANTILE
+    return weights[bisect.bisect_left(counts, quantile * counts[-1])]
+
+
+def bound_plan(plan: RoundPlan, cap: int) -> RoundPlan:
+    """Limit the correction weights to `cap`, to which the noise is proportional."""
 
     def bound_weight(weight: int) -> int:
         return max(1, round(_MAX_CORRECTION_WEIGHT * min(1, weight / cap)))

@@ -53,6 +53,8 @@ _MAX_LEVEL_STEP = 0.125
 MIN_UNPLANNED_SHARE = 0.0025
 # The slowest devices' samples dominate the mean's variance, so larger ones would only cost bytes.
 _MAX_ROW_FRACTION_RATIO = 8
+# In a private job, the median device has this part of `deadline_seconds` for its training.
+_PRIVATE_TRAINING_FRACTION = 0.05
 
 
 class _MinimalUpdate(NamedTuple):
@@ -88,10 +90,13 @@ def choose_budget(
     recent = select_recent_rounds(config, history)
     slow_level = get_slow_group_level(work_level, parent_index)
     unplanned_seconds = estimate_unplanned_seconds(recent, slow_level)
+    if config.privacy:
+        if not any(member.report and member.report.follows_plan for member in members):
+            return RoundBudget(unplanned_close_seconds=unplanned_seconds)
+        return _choose_private_budget(config, members, recent, download_size, upload_size)
     sizes = download_size, upload_size, prefetch_size, unsampled_size
     reported_seconds, updates = _fit_reports(config, members, work_level, parent_index, *sizes)
-    # A budget would let one device's data change the updates of others, which no noise covers.
-    if reported_seconds is None or config.privacy:
+    if reported_seconds is None:
         return RoundBudget(unplanned_close_seconds=unplanned_seconds)
     seconds, previous = reported_seconds, recent[-1].budget if recent else RoundBudget()
     if previous.reported_seconds and work_level - previous.work_level <= _MAX_LEVEL_STEP:
@@ -114,6 +119,45 @@ def choose_budget(
         work_level=work_level,
         is_short=slow_level == 0 or UNSET,
         row_fractions=_fit_row_fractions(config, work_level, updates, seconds),
+    )
+
+
+def _choose_private_budget(
+    config: JobConfig,
+    members: Sequence[Member],
+    recent: Sequence[RoundArrivals],
+    download_size: int,
+    upload_size: int,
+) -> RoundBudget:
+    """`seconds` changes the updates of all devices without noise, so it reads only link speeds.
+
+    Training speeds and earlier arrivals depend on the devices' text (journal/private-accuracy.md).
+    """
+    transfers: dict[str, list[float]] = defaultdict(list)
+    for member in members:
+        if report := member.report:
+            seconds = estimate_transfer_seconds(report, download_size, upload_size)
+            transfers[member.stratum].append(seconds)
+    majority_seconds = cover_times(
+        [x for item in transfers.values() for x in item], _MAJORITY_COVERAGE
+    )
+    majority_seconds += _PRIVATE_TRAINING_FRACTION * config.deadline_seconds
+    seconds = max(
+        _MIN_BUDGET_SECONDS,
+        cover_strata(transfers.values(), *_REPORT_COVERAGES),
+        majority_seconds / PLANNED_FRACTION,
+    )
+    seconds = round(min(seconds, config.deadline_seconds), 3)
+    close_seconds = min(seconds * estimate_overrun(recent, 1.0), config.deadline_seconds)
+    return RoundBudget(
+        seconds=seconds,
+        reported_seconds=seconds,
+        base_seconds=seconds,
+        planned_close_seconds=round(close_seconds, 3),
+        unplanned_close_seconds=estimate_unplanned_seconds(recent, 1.0),
+        download_size=download_size,
+        upload_size=upload_size,
+        work_level=1.0,
     )
 
 

@@ -129,11 +129,24 @@ def test_budget_covers_a_slow_stratum_but_not_a_few_slow_devices():
     assert choose_seconds(create_members("sw/0", 40, 1e3)) == CONFIG.deadline_seconds
 
 
-@pytest.mark.parametrize(
-    "config", [PRIVATE_CONFIG, JobConfig(close_tail_fraction=0), JobConfig(goal_count=3000)]
-)
+@pytest.mark.parametrize("config", [JobConfig(close_tail_fraction=0), JobConfig(goal_count=3000)])
 def test_job_without_a_budget_lets_every_device_do_its_full_work(config):
     assert choose_seconds(create_members("en/3", 100, 1e6), config) is None
+
+
+def test_private_budget_follows_the_links_and_nothing_that_depends_on_text():
+    def choose_private_seconds(bytes_per_second, training_speed, example_count, history=()):
+        report = ReadyReport(
+            bytes_per_second, bytes_per_second, training_speed, example_count, True
+        )
+        members = [Member("en/0", True, report)] * 100
+        return choose_budget(PRIVATE_CONFIG, members, 0.0, history, 10**6, 10**6).seconds
+
+    seconds = choose_private_seconds(1e5, 100, 32)
+    late = GroupArrivals(TimingClass.UNPLANNED, "en/0", 100, [140.0] * 100)
+    history = [RoundArrivals(1, 0.0, RoundBudget(seconds=1.0, reported_seconds=1.0), groups=[late])]
+    assert seconds == choose_private_seconds(1e5, 0.1, 5000) > choose_private_seconds(1e6, 100, 32)
+    assert seconds == choose_private_seconds(1e5, None, None, history)
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from rookfl.core.aggregation import planning
 from rookfl.core.config import MAX_COHORT_SIZE, MAX_CORRECTION_WEIGHT, JobConfig, WhitenedConfig
 from rookfl.core.devices.readiness import Member, ReadyReport
 from rookfl.core.devices.selection import select_cohort
+from rookfl.core.privacy.plan import list_invited_weights
 from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.manifest import GroupStatistics, LearningState, UpdateEntry
 from rookfl.core.rounds.jobs import PlannedRound
@@ -125,6 +126,15 @@ def test_reference_rejects_weights_of_other_statistics():
 def test_private_job_corrects_dropout():
     shares = Fleet(Group(), Group(completion_rate=0.3, download=2e5), **PRIVATE).run_rounds()
     assert shares[1] == pytest.approx(0.5, abs=0.04)
+
+
+@pytest.mark.parametrize("fine_tune", [True, False])
+def test_devices_that_rarely_finish_do_not_multiply_a_private_jobs_noise(fine_tune):
+    settings = PRIVATE | {"optimizer": WhitenedConfig(fine_tune=fine_tune)}
+    fleet = Fleet(Group(850), Group(150, completion_rate=0.1, download=2e5), **settings)
+    fleet.run_rounds()
+    weights = list_invited_weights(fleet.plan)
+    assert weights[len(weights) // 2] > 0.8 * weights[-1]
 
 
 def test_private_plan_does_not_depend_on_text_or_training_speed():
