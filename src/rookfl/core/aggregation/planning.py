@@ -99,7 +99,7 @@ def derive_plan(
     plan = structs.replace(plan, is_short=is_short)
     plan = round_weights.add_weights(config, state, plan, cell_counts)
     if config.privacy:
-        plan = bound_plan(plan, choose_weight_cap(config, plan))
+        plan = bound_plan(plan, choose_weight_cap(plan))
     return structs.replace(plan, secure=plan_encoding(config, state, plan))
 
 

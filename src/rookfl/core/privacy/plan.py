@@ -6,12 +6,12 @@ import math
 
 from msgspec import structs
 
-from rookfl.core.config import JobConfig, WhitenedConfig
+from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import ClassPlan, RoundPlan, StratumPlan
 
 _MAX_CORRECTION_WEIGHT = 256
-# Bias harms a trained model, and noise slows a random one (journal/private-accuracy.md).
-_CAP_QUANTILE, _RANDOM_START_QUANTILE = 0.9, 0.7
+# A lower one gains on average, and loses more on the slowest dialect (journal/private-accuracy.md).
+_CAP_QUANTILE = 0.9
 # The fixed-point norm of a clipped update. It leaves room for the noise in the int64 sum.
 _FIXED_POINT_NORM = 2**24
 # Covers the floating-point error of an update's norm and of its scaling.
@@ -28,7 +28,7 @@ def list_invited_weights(plan: RoundPlan) -> list[int]:
     )
 
 
-def choose_weight_cap(config: JobConfig, plan: RoundPlan) -> int:
+def choose_weight_cap(plan: RoundPlan) -> int:
     """Return a quantile of the weights of the updates that are expected to arrive.
 
     A weight is about the inverse of a completion rate. Where the slowest tenth of the invited
@@ -36,10 +36,7 @@ def choose_weight_cap(config: JobConfig, plan: RoundPlan) -> int:
     """
     weights = list_invited_weights(plan)
     counts = list(itertools.accumulate(1 / weight for weight in weights))
-    optimizer = config.optimizer
-    is_random = isinstance(optimizer, WhitenedConfig) and optimizer.fine_tune is False
-    quantile = _RANDOM_START_QUANTILE if is_random else _CAP_QUANTILE
-    return weights[bisect.bisect_left(counts, quantile * counts[-1])]
+    return weights[bisect.bisect_left(counts, _CAP_QUANTILE * counts[-1])]
 
 
 def bound_plan(plan: RoundPlan, cap: int) -> RoundPlan:

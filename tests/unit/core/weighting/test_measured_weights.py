@@ -128,10 +128,8 @@ def test_private_job_corrects_dropout():
     assert shares[1] == pytest.approx(0.5, abs=0.04)
 
 
-@pytest.mark.parametrize("fine_tune", [True, False])
-def test_devices_that_rarely_finish_do_not_multiply_a_private_jobs_noise(fine_tune):
-    settings = PRIVATE | {"optimizer": WhitenedConfig(fine_tune=fine_tune)}
-    fleet = Fleet(Group(850), Group(150, completion_rate=0.1, download=2e5), **settings)
+def test_devices_that_rarely_finish_do_not_multiply_a_private_jobs_noise():
+    fleet = Fleet(Group(850), Group(150, completion_rate=0.1, download=2e5), **PRIVATE)
     fleet.run_rounds()
     weights = list_invited_weights(fleet.plan)
     assert weights[len(weights) // 2] > 0.8 * weights[-1]
