@@ -36,6 +36,9 @@ It is now a quantile of the updates that are expected to arrive.
 | Cap | The leader's noise, plain | The holders', 1 slice | The holders', 2 slices (the default) |
 |---|---|---|---|
 | 90% of the invited | 51.2 | 49.4 | 47.4 |
+| 70% of the updates | 55.9 | 54.8 | 53.4 |
+
+The second source costs 1.0 to 1.8 points, and the second slice 1.4 to 2.0 more. One slice doubles the upload, and took 1.6 times as long, so the default stays.
 
 ## More buffers
 

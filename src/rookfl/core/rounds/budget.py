@@ -148,7 +148,8 @@ def _choose_private_budget(
         majority_seconds / PLANNED_FRACTION,
     )
     seconds = round(min(seconds, config.deadline_seconds), 3)
-    close_seconds = min(seconds * estimate_overrun(recent, 1.0), config.deadline_seconds)
+    close_factor, _ = estimate_overrun(recent, 1.0)
+    close_seconds = min(seconds * close_factor, config.deadline_seconds)
     return RoundBudget(
         seconds=seconds,
         reported_seconds=seconds,
