@@ -1,5 +1,7 @@
 # Bounded state
 
+[A watch](control-plane.md) has since replaced the reads of the change log.
+
 ## The problem
 
 Every transaction of 0.3.0 read every job record, at least four times a second on each node. 253 jobs

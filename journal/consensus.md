@@ -1,5 +1,7 @@
 # Consensus: heartbeats and compare-by-value on etcd, with no leases or watches
 
+Nodes have since got [a watch that checks itself](control-plane.md).
+
 ## Problem
 
 Leader election, shard ownership, the seal and the latest-version read all need one order of events.

@@ -38,13 +38,12 @@ job key. A struct for `Slots` and fewer repeated lookups left 1%, and reusing a 
 
 ## `JobAssignment`
 
-`Snapshot.get_job_assignment` returns a job's leader, whose term is the epoch, its fence and its live
+`Snapshot.get_job_assignment` returns a job's leader, its fence and its live
 aggregators. `call_aggregators` takes the job from the request's `job_id`, so no caller can name another.
 A state-machine test removes one aggregator from a job, which then gets no shard, checkpoint or request of it.
 
-Still for the whole cluster: the election, `LeaderTerm` (which starts a driver for every job), the weights of
-the aggregators, and the requests without a job (`ReadState`, `TakeSlots`, `ListSampledJobs`). An aggregator
-also still answers check-ins and prefetches models for every job.
+Jobs have since got [their own leaders](control-plane.md) and aggregators. The election, the weights of the
+aggregators and `ListSampledJobs` are still for the whole cluster.
 
 ## `ArtifactStore`
 

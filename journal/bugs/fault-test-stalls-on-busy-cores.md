@@ -20,8 +20,13 @@ Each of those ran for 7% to 14% of the time, and waited for a core for the rest.
 The one P11 at 809ada6 had this cause: phones that began in time sent their last byte 9 to 11 s later, after the deadline. Seed 7101 failed in the same way.
 The cohort's growth after such a round adds to the load. No server can count an update that was not sent.
 
-**The leadership moves between busy coordinators.** This part is the product's. A busy leader [is no longer deposed](busy-leader-is-deposed.md), but no more versions appear.
-It still counts three late heartbeats as outages, and hands over as `flapping`, after a tenure that doubles each time. No fix was tried, because that rule also moves the leadership off a failing link.
+**The leadership moved between busy coordinators, which is fixed.** This part was the product's. A heartbeat waited behind a commit, so a busy leader counted three late heartbeats as outages,
+and handed over as `flapping`. Heartbeats now have [their own lane](../control-plane.md), and `test_leader_with_slow_commits_is_not_flapping` passes.
+
+**The seed still fails on three busy cores.** With that fix, at load averages of 50 to 100, it had 9 violations of P18 and 20 versions. With spaced reads too, it had 11 and 21.
+Neither run lost an update, and the second had no handover. Rounds ran to their deadline with 0 to 19 updates, while the commits of the first run's last 12 closes took at most 0.43 s.
+The nine nodes took 13% to 19% of a core each, and the five etcd members 12% to 19%, which left under 10% to each load process.
+A coordinator's profile has no large item: the test's operator requests 13%, other TLS handshakes 10%, pings 8%, and the state 11%.
 
 Two other seeds exceeded the limit of 35 s on shared cores, at the default duration. Their logs show a sum of waits, and no single stall:
 
@@ -50,4 +55,4 @@ At 6f90d41, `short.toml` failed its one run on three cores with a gap of 36.9 s 
 Two false reports of the checker were repaired. It drew updates of private jobs without the required `fine_tune` (C4).
 It also judged a refused download by the phone's latest offer, and not by the offer of that file, whose round had ended (P13).
 
-**Tests.** `test_leader_with_slow_commits_is_not_flapping`, and `python -m tests.robustness --seed 9415 --duration 300` on three cores, which takes 7 minutes.
+**Test.** `python -m tests.robustness --seed 9415 --duration 300` on three cores, which takes 7 minutes.
