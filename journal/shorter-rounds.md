@@ -49,10 +49,19 @@ Versions 161 to 180 of seed 8821, with the lowest dialect:
 | A limit of 4 | 56.84, 50.2 | 51.12, 46.6 | 57.56, 48.9 | 183; 185 |
 | 4 until version 20 | 56.78, 50.0 | 50.90, 46.1 | 57.48, 48.6 | 185; 195 |
 | 4, rising to 12 from version 12 | 56.95, 50.3 | | | 178; 197 |
-| **6** | 57.04, 51.1 | 51.15, 46.8 | | 183; 207 |
+| **6** | 57.04, 51.1 | 51.15, 46.8 | 57.56, 49.7 | 183; 207 |
 | 12 | 57.00, 50.6 | 51.12, 46.7 | 57.53, 49.8 | 202; 217 |
 
 Equivalent rules differ by 0.7 on a lowest dialect, so one run cannot resolve 0.5. But every run of `slow-text-4` with 4 was low, so the limit is 6, for about 10 s.
+
+| The final rules, against before | |
+|---|---|
+| `default`, seed 3, which had no part in the design | 185 s and 293 GB, against 218 and 285 |
+| Real-text LSTM | 170 s and **250 GB**, against 193 and 189 |
+| Real-text transformer | 223 s and **306 GB**, against 278 and 278 |
+| `home-links-1`, versions 151 to 180, and its lowest dialect | 54.36, 50.0 against 54.55, 49.5 |
+| `fleets-3` | 51.19, **40.3** against 51.22, 41.1 |
+| `converged-0-bigram` of seed 6173, versions 171 to 180 | 54.60 against 54.68 |
 
 ## The floor of a short round
 
