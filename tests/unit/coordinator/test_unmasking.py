@@ -36,7 +36,7 @@ class EndorsementRequestedError(Exception):
     pass
 
 
-async def endorse_list(descriptor, reports):
+async def endorse_list(descriptor, reports, noise):
     raise EndorsementRequestedError
 
 
