@@ -102,7 +102,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [coordinator-changes](coordinator-changes.md): Adding, moving and removing coordinators
 - [bounded-state](bounded-state.md): Bounded state
 - [control-plane](control-plane.md): A watch, concurrent commits, and a leader per job
-- [control-plane](control-plane.md): A watch, concurrent commits, and a leader per job
 - [job-records](job-records.md): A job's round, release and quality records
 - [job-isolation](job-isolation.md): Isolating jobs
 - [job-control](job-control.md): Operator commands, integer tensors and device metrics
