@@ -146,7 +146,9 @@ class Aggregator:
                 sample = self.check_ins.fleet_sampler.report_check_ins(job_id, salt_digest, names)
                 return msgspec.msgpack.encode(sample)
             case GetFleetRanks():
-                ranks = self.check_ins.fleet_sampler.list_scaled_ranks(request.job_id)
+                ranks = self.check_ins.fleet_sampler.report_ranks(
+                    request.job_id, request.start_time
+                )
                 return msgspec.msgpack.encode(ranks)
             case TakeSlots():
                 return msgspec.msgpack.encode(self.check_ins.candidates.take_slots(request.job_ids))

@@ -94,9 +94,14 @@ class FleetSampler:
             for rank, (time, names_job, content) in self._get_entries(job).items()
         }
 
-    def list_scaled_ranks(self, job_id: str) -> list[float]:
-        job = self._view.snapshot.get_job(job_id)
-        return [rank / fleet_sample.RANK_COUNT for rank in self._get_entries(job)]
+    def report_ranks(self, job_id: str, start_time: float | None) -> Collection[float]:
+        """Return the reply to `GetFleetRanks`."""
+        entries = self._get_entries(self._view.snapshot.get_job(job_id))
+        ranks = {
+            rank / fleet_sample.RANK_COUNT: entry.checked_in_at >= (start_time or 0.0)
+            for rank, entry in entries.items()
+        }
+        return list(ranks) if start_time is None else ranks
 
     def _get_entries(self, job: Job) -> dict[int, _Entry]:
         items = (item for epoch in self._get_epochs(job) for item in epoch.entries.items())

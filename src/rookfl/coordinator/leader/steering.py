@@ -16,7 +16,12 @@ from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.core.devices.slots import Pacing, SlotReport, SlotSet
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_finished_slots, has_shared_evaluation
-from rookfl.core.rounds.steering import PeriodController, estimate_device_count
+from rookfl.core.rounds.steering import (
+    IDLE_WINDOW_SECONDS,
+    PeriodController,
+    estimate_device_count,
+    estimate_idle_count,
+)
 from rookfl.node.peers.selection import GetFleetRanks, TakeSlots
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
@@ -27,6 +32,10 @@ _POLL_SECONDS = 0.5
 # Above this load, a pending evaluation defers no change of the period.
 _MAX_DEFERRED_SLOTS_PER_SECOND = 1000
 _SLOTS_DECODER = msgspec.msgpack.Decoder(dict[str, SlotReport])
+# Below this load no node is overloaded, and the slots alone show the supply.
+_MIN_SAMPLED_SLOTS_PER_SECOND = 100
+_IDLE_DECAY = 0.9
+_RECENCY_DECODER = msgspec.msgpack.Decoder(dict[float, bool])
 _RANKS_DECODER = msgspec.msgpack.Decoder(list[float])
 
 
@@ -44,8 +53,11 @@ class PaceSteering:
         self._get_driver = get_driver
         # By job ID. The set counts a slot once, at however many aggregators its device checks in.
         self._states: dict[str, tuple[PeriodController, SlotSet]] = {}
+        # By job ID: when its idle devices were last counted.
+        self._sample_times: dict[str, float] = {}
 
     def discard_job(self, job_id: str) -> None:
+        self._sample_times.pop(job_id, None)
         self._states.pop(job_id, None)
 
     async def run(self) -> None:
@@ -97,6 +109,12 @@ class PaceSteering:
         controller, counted_slots = self._states[job_id]
         seen = {tag: item for report in reports for tag, item in report.seen_slots.items()}
         slots = [seen[tag] for tag in counted_slots.add_tags(seen, now)]
+        if len(slots) < _MIN_SAMPLED_SLOTS_PER_SECOND * _POLL_SECONDS:
+            # An overloaded node's report may be late, so one such poll says little.
+            controller.idle_count *= _IDLE_DECAY
+        elif now >= self._sample_times.get(job_id, 0.0) + _get_sample_seconds(job):
+            self._sample_times[job_id] = now
+            controller.idle_count = await self._count_idle_devices(job, now)
         inputs, max_device_count = (job, slots, driver.eligible_fraction, now), math.inf
         if copy.copy(controller).update_pacing(*inputs).period_seconds > job.pacing.period_seconds:
             max_device_count = await self._count_devices(job_id)
@@ -110,11 +128,21 @@ class PaceSteering:
                 change = functools.partial(_replace_pacing, pacing)
                 await driver.writer.commit_change(snapshot, job_id, change)
 
+    async def _count_idle_devices(self, job: Job, now: float) -> float:
+        request = GetFleetRanks(job.job_id, now - IDLE_WINDOW_SECONDS)
+        replies = await call_aggregators(self._view, self._transport, request)
+        return estimate_idle_count(job, [*map(_RECENCY_DECODER.decode, replies.values())], now)
+
     async def _count_devices(self, job_id: str) -> float:
         """Return the number of the job's distinct devices, or infinity if it is unknown."""
         replies = await call_aggregators(self._view, self._transport, GetFleetRanks(job_id))
         ranks = [rank for reply in replies.values() for rank in _RANKS_DECODER.decode(reply)]
         return estimate_device_count(ranks) if ranks else math.inf
+
+
+def _get_sample_seconds(job: Job) -> float:
+    """The idle devices matter only while the period is short."""
+    return max(1.0, job.pacing.period_seconds / 10)
 
 
 def _replace_pacing(pacing: Pacing, job: Job) -> Job | None:

@@ -53,6 +53,8 @@ _MIN_PAUSED_DECAY_SECONDS = 30.0
 # The few devices that know of a far shorter period would be invited in every round.
 _MAX_DECREASE_FACTOR = 64
 _MAX_CHANGE_COUNT = 16
+# A job's record lists the rounds of this long, even if they are short.
+IDLE_WINDOW_SECONDS = 75.0
 # With a period of this many cohorts' time, few devices are in a round, and slots come evenly.
 _EVEN_SUPPLY_COHORT_COUNT = 4
 # The lifetime of slots falls once they exceed the demand by both this factor and this rate.
@@ -84,6 +86,21 @@ def estimate_device_count(ranks: Iterable[float]) -> float:
     return SAMPLE_SIZE / distinct_ranks[SAMPLE_SIZE - 1]
 
 
+def estimate_idle_count(job: Job, samples: Collection[Mapping[float, bool]], now: float) -> float:
+    """Return how many devices have checked in within `IDLE_WINDOW_SECONDS` and were not invited.
+
+    Each of `samples` has a node's lowest fleet ranks, and whether their devices are that recent.
+    """
+    ranks = sorted({rank for sample in samples for rank in sample})[:SAMPLE_SIZE]
+    recent_ranks = {rank for sample in samples for rank, is_recent in sample.items() if is_recent}
+    recent_share = len(recent_ranks.intersection(ranks)) / max(1, len(ranks))
+    start_time = now - IDLE_WINDOW_SECONDS
+    ended_rounds = [item for item in job.ended_rounds if item.phase_started_at > start_time]
+    invited_count = sum(item.invited_count for item in (*ended_rounds, *job.live_rounds))
+    # One cohort is being selected.
+    return max(0.0, recent_share * estimate_device_count(ranks) - invited_count - job.cohort_size)
+
+
 class PeriodController:
     """Compares the slots for which devices have checked in with those that the job needs."""
 
@@ -99,6 +116,8 @@ class PeriodController:
         self._decreased_at = self._changed_at = -math.inf
         self._lifetime_changed_at = now
         self._is_undercounted = False
+        # The last result of `estimate_idle_count`.
+        self.idle_count = 0.0
         # These are since the last decision. The slots are counted by their period.
         self._slot_counts, self._punctual_counts = Counter[float](), Counter[float]()
         self._expected_count = 0.0
@@ -152,6 +171,13 @@ class PeriodController:
             period_seconds = self._choose_period(job.pacing, now, max_device_count)
             self._slot_counts, self._punctual_counts = Counter(), Counter()
             self._expected_count, self._is_undercounted = 0.0, False
+        # These devices will return as they are told. If they exceed what the nodes can answer, the
+        # slots show no excess.
+        min_seconds = self.idle_count / self._demand_per_second
+        if _MAX_RATIO * job.pacing.period_seconds < min_seconds:
+            period_seconds = max(period_seconds, min_seconds)
+        else:
+            period_seconds = max(period_seconds, min(min_seconds, job.pacing.period_seconds))
         return _change_pacing(job.pacing, period_seconds, lifetime_seconds, now)
 
     def _choose_lifetime(

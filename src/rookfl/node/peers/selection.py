@@ -39,6 +39,8 @@ class GetFleetRanks(PeerRequest, frozen=True):
     """To an aggregator. The reply lists the sample's ranks, scaled to [0, 1)."""
 
     job_id: str
+    # If set, the reply maps each rank to whether its device has checked in since this cluster time.
+    start_time: float | None = None
 
 
 class TakeSlots(PeerRequest, frozen=True):

@@ -13,7 +13,7 @@ from rookfl.core.devices.slots import (
     find_steered_slots,
 )
 from rookfl.core.quality.fleet_sample import SAMPLE_SIZE
-from rookfl.core.rounds.steering import estimate_device_count
+from rookfl.core.rounds.steering import PeriodController, estimate_device_count, estimate_idle_count
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.pacing_model import PacingModel, compute_shares
 
@@ -131,6 +131,27 @@ def test_storm_adds_few_candidates_and_its_departure_costs_no_sleeping_device_it
     assert counts["candidates"] < 0.08 * 120_000
     model.remove_devices(120_000, "storm")
     assert model.run(70)["rounds"] >= 9
+
+
+def test_period_follows_the_idle_devices_although_overloaded_nodes_show_no_excess():
+    job, generator, ranks = PacingModel(6000).job, random.Random(0), {}
+    controller = PeriodController(job, 0.0)
+    for now in range(1, 21):
+        # 2,700 new devices a second, of whose slots the nodes see only the demand.
+        ranks |= {generator.random(): True for _ in range(2700)}
+        controller.idle_count = estimate_idle_count(job, [ranks], now)
+        slots = [(0.1, job.pacing.period_seconds)] * 1250
+        job = structs.replace(job, pacing=controller.update_pacing(job, slots, 1.0, now))
+    assert job.pacing.period_seconds == pytest.approx((54_000 - 6000) / 1250, rel=0.2)
+    assert estimate_idle_count(job, [dict.fromkeys(ranks, False)], now) == 0
+
+
+@pytest.mark.parametrize("is_undercounted", [False, True])
+def test_period_falls_only_for_a_shortage_that_no_overload_explains(is_undercounted):
+    job = structs.replace(PacingModel(6000).job, pacing=Pacing(1000))
+    controller, slots = PeriodController(job, 0.0), [(0.1, 1000)] * 2000
+    pacing = controller.update_pacing(job, slots, 1.0, 4.0, is_undercounted=is_undercounted)
+    assert (pacing.period_seconds == 1000) == is_undercounted
 
 
 def test_paused_job_has_few_check_ins_and_resumes_within_a_minute():
