@@ -37,7 +37,9 @@ It is now a quantile of the updates that are expected to arrive.
 |---|---|---|---|
 | 90% of the invited | 51.2 | 49.4 | 47.4 |
 | 70% of the updates | 55.9 | 54.8 | 53.4 |
+| 90% of the updates, with the time budget (today) | 55.2 | 53.9 | Not run |
 
+Today's job is 3.5 points behind centralized training with the leader's noise, and 4.8 with the holders' and one slice, which misses the target of 4.
 The second source costs 1.0 to 1.8 points, and the second slice 1.4 to 2.0 more. One slice doubles the upload, and took 1.6 times as long, so the default stays.
 
 ## More buffers
@@ -59,7 +61,8 @@ would lengthen the history that [key holders](holder-noise.md) redraw.
 A budget changes how much every device trains, so it must not depend on any device's text. The private one covers the transfers of 98% of the links, and gives the median device a twentieth of the deadline
 to train. It reads no training speed, example count or earlier arrival. Each device fits its own work to it, which changes only its own clipped update.
 
-With the cap at 70%, it changed the accuracy from 55.86 to 55.80, and the job's time from 9,955 to 8,154 s. `python -m experiments.private_round_times` gives the seconds of rounds 3 to 6 of an 8 MB model:
+With the cap at 70%, it changed the accuracy from 55.86 to 55.80, and the job's time from 9,955 to 8,154 s. With the cap at 90%, the mean went from 55.0 to 55.2, and the worst dialect from 48.3 to 46.2.
+`python -m experiments.private_round_times` gives the seconds of rounds 3 to 6 of an 8 MB model:
 
 | Population | Private, before and after | Secure and private | Plain | Secure |
 |---|---|---|---|---|
