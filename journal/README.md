@@ -6,6 +6,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [selection](selection.md): Selection: time slots, then the lowest keyed hashes
 - [pace-steering](pace-steering.md): Pace steering: slots that stay valid, and a period from measured supply
+- [own-slots](own-slots.md): Devices compute their slots, and the server accepts only those that a sleeper knows
 - [invite-ahead](invite-ahead.md): Inviting ahead: a queue of stored cohorts, and reports in memory
 - [close-rule](close-rule.md): Closing a round, and growing the cohort
 - [closing-from-arrivals](closing-from-arrivals.md): A round closes or fails by its own arrivals
@@ -120,6 +121,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [data-path](data-path.md): Data path: our own HTTP server on non-blocking sockets
 - [request-cost](request-cost.md): Request cost: one timer, no cycles, collections by time
 - [server-cpu](server-cpu.md): The cost of each connection, request and byte
+- [held-responses](held-responses.md): One held response instead of polling
+- [selectors](selectors.md): Selectors: aggregators that work for no job
 - [event-batching](event-batching.md): The device listener polls on a timer
 - [process-memory](process-memory.md): Process memory: return what a round no longer needs
 - [admission](admission.md): Admission: two ready queues, handshakes on threads, thinned slots
@@ -199,8 +202,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
-- [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
-- [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 
 ## Limits
 
@@ -212,6 +213,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
+- [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
+- [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 
 ## Fixed bugs
 

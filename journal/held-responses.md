@@ -39,4 +39,9 @@ hold until its wait ends.
 
 ## Measurement
 
-HELD
+`python -m experiments.held_cost` keeps 2,000 members waiting at one TLS server. Three runs each, on a busy machine and under a profiler:
+
+| | Server CPU per member and second, µs |
+|---|---|
+| Polling | 80, 63, 57 |
+| Held, with a new request every 33 s | 24, 22, 25 |

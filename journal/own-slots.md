@@ -32,20 +32,28 @@ rejected or displaced could present the same slot later or elsewhere, which only
 
 The real leader and aggregators on the virtual clock, with 120 obedient and 60 polling devices for 200 s. The polling devices' ratio, one run each:
 
-POLL
+| | Work of 0.2 s | Work of 3 s |
+|---|---|---|
+| Before | 1.25 | 1.39 |
+| Now | 1.05 | 1.00 |
+| Now, but a rejection uses up no slot | 1.03 | 1.03 |
+
+So this test shows no gain from using up slots. That rule rests on the unit tests of `tests/unit/client/test_slots.py` and on reasoning.
 
 **A phone that arrives during an increase.** Telling it the next slot of the longer period saves connections, but the replay then grants slots that it sleeps
-through. Both were run in `experiments.pace_steering`, one seed each:
+through. The choices were run in `experiments.pace_steering`, one seed each:
 
 | It is told | Connections a second, 100 to 300 s of `ramp` | Polling phones' ratio, 300 to 900 s of `fairness` | Slowest rounds of 7 s after `reconnection` |
 |---|---|---|---|
 | (d4def0b) | 4,644 | 1.13 | 8.8 s for 140 s |
 | The next slot of the present period | 4,647 | 1.27 | 8.8 s for 140 s |
-| **When the replayed device wakes** | 5,346 | 0.96 | 7.8 s for 70 s |
+| When the replayed device wakes | 5,346 | 0.96 | 7.8 s for 70 s |
+| **That, only for an increase below 1.5 times** | 4,695 | 1.23 | Not recorded |
 
-The last costs 15% more connections while new phones arrive, and was chosen because eagerness must not improve a chance.
+Waking with the replayed device costs 15% more connections while new phones arrive, which is when the servers are shortest of CPU. So it is kept only for
+small increases, and polling still gains for some minutes after a new job's fleet has arrived.
 
-Two gaps remain. A phone whose stored period is longer than today's waits for a slot of that period once, unless a CDN corrects it. And a decrease reaches phones that
+Two other gaps remain. A phone whose stored period is longer than today's waits for a slot of that period once, unless a CDN corrects it. And a decrease reaches phones that
 read the CDN sooner than older apps.
 
 ## The controller
@@ -62,6 +70,19 @@ The first two effects are from one run with both changes; each figure is the one
 Wrong at first: a sample that ended early, for its late slots, had about 20 punctual ones. Their noise raised a real job's period from 973 to 1,556 s. They now need three standard deviations.
 
 A shorter lifetime for good, such as 120 s, would cut a stored-state storm to 40%. It was not chosen, because installed apps may be 300 s late.
+
+### An overload hides its own cause
+
+At full size the controller failed, and no model had shown it. With 4 s rounds a job needs 2,000 slots a second, which is about what overloaded servers answer.
+The leader therefore saw no excess, and the period stayed under 10 s for 35 to 190 s while over 100,000 idle phones kept returning.
+`benchmarks.time_to_target --new-phones` had 43% failed check-ins and 23.4 s per round; with stored slots, 12.3 s. The simulator was saturated in both runs.
+
+| Change | Why |
+|---|---|
+| No decrease while a node is overloaded or silent | Its slots are missing from the count. |
+| The period is at least the idle devices divided by the demand | The fleet sample counts distinct devices of the last 75 s, so that count grows even if each device gets through only once. |
+
+The second change was made after those runs. It has unit tests, but no run at full size.
 
 ## Calling phones back
 

@@ -2,6 +2,9 @@
 
 Status: open
 
+[Replaying what a sleeping device knows](../own-slots.md#what-a-device-is-entitled-to) removed the steady gain: the ratios of the table below are now 1.05 and 1.00.
+What remains is 1.23 in the 10 minutes after a new job's fleet has arrived, which `python -m experiments.pace_steering` shows in its `fairness` scenario. The rest describes d4def0b.
+
 `python -m benchmarks.fairness --load-process-count 2 --duration-seconds 60` found it: eager phones got 1.2 times the invitations of others. One
 cause is that a device which polls learns of a shorter period at once, and gets up to 1.3 times the slots of one that sleeps.
 
@@ -24,4 +27,4 @@ Both fixes were also tried on the virtual clock, with 120 obedient and 60 pollin
 
 Neither removes the gain, so neither is kept. Slots that expire at once were not tried: they would exclude the phones whose scheduler wakes them late.
 
-The tests are `test_polling_gains_no_invitations`, and `test_polling_device_gets_no_slot_that_a_sleeping_one_misses` in `tests/unit/core/privacy/test_privacy_limits.py`.
+The tests of the fixed part are `test_polling_gains_no_invitations` and `tests/unit/client/test_slots.py`.

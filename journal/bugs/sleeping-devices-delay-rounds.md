@@ -1,6 +1,8 @@
 # Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 
-Status: open
+Status: limit
+
+Phones that [read the rate on a CDN](../own-slots.md#calling-phones-back) are now called back: in the pacing model, no round is late. The rest holds without a CDN, and for earlier apps.
 
 In [a benchmark](../load-and-faults.md), a version took 87 s after 800,000 of 900,000 phones had left, and a job had not recovered 55 s after an overload.
 The pacing model shows the first case, and a likely cause of the second. With rounds of 7 s, successive intervals of 35 s had these numbers of rounds:

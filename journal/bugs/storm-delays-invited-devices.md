@@ -1,6 +1,8 @@
 # A storm of check-ins delays invited devices that share its addresses
 
-Status: open
+Status: limit
+
+[Selectors](../selectors.md) now take a storm's handshakes in other processes. That was measured only with 20,000 phones. The rest holds where apps have aggregators as their entry URLs.
 
 In [a benchmark](../load-and-faults.md), 800,000 arrivals in 60 s made rounds up to 9 times as long. An earlier release lost a round's quorum.
 
