@@ -53,6 +53,10 @@ So a delay of most recent rounds lengthens one healthy round by at most a half, 
 The quorum had to be committed, so owners checkpointed often near the close. Each owner now reports its running sums. The leader adds them, less the uncommitted updates of the one failure domain that has most.
 So a failure between the close and the last checkpoint still leaves a quorum. The weight quorum and a secure job's slices are read from committed heads.
 
+**The first version lost the attempt to any short outage at the close.** The seal skipped the owners whose heartbeats had expired, and waited for the others only two node timeouts.
+On the virtual clock, 3 s without etcd, or 5 s without links between the aggregators, sealed 0 of 40 updates. No receipt was wrong, but a committed quorum had survived such faults.
+Now a seal below the quorum waits up to 10 more node timeouts while owners in two or more domains have not drained. It does not wait for a single domain, on which the close did not count.
+
 ## Leases
 
 A silent dropout and a slow device look alike, and a round that is abandoned while a quorum is still working breaks a promise. So "still working" had to become observable.

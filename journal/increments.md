@@ -42,5 +42,10 @@ It saves bytes between regions, and by the times above no CPU time: the replica 
 **A race that was found by reading:** a replica's snapshot can precede the opening. Loading the round then would have cached it with the
 previous version as its base. Such a replica asks for the sum.
 
+**A replica that was still loading the round delayed the receipts.** The increment waited for the model, every retry repeated it, and after 7 s the healthy owner had given up its shard.
+A replica now asks for the sum after 0.25 s.
+
+**What it exposes:** a second aggregator has the bodies in memory while it adds them, without their device IDs and metrics. It could already subtract two successive checkpoints. The owner's log is smaller than one sum and is emptied by every checkpoint.
+
 **A miss:** every message repeats the header, which lists all of the shard's reports. A secure job of the fault test, with 128 KiB uploads and
 7 to 14 commits, replicated mostly 1.0 to 1.3 times the uploads' words. Sending only the new reports would remove that.

@@ -1,21 +1,25 @@
 """A round closes or fails by its own arrivals, and a cohort that has left is replaced."""
 
 import asyncio
+import itertools
 
 import pytest
 
 from rookfl.aggregator.shards import shard
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import pipeline
+from rookfl.storage.state.job_records import load_job
 from tests.state_machine.budgeted_fleet import (
     BUDGETED_CONFIG,
     COHORT_SIZE,
     FINISHER_COUNT,
+    JOB_ID,
     WORK_SECONDS,
     PacedBody,
     list_open_seconds,
     run_fleet,
 )
+from tests.state_machine.environment import ETCD
 
 QUORUM = BUDGETED_CONFIG.quorum
 BUDGET_SECONDS = 4.6
@@ -73,10 +77,8 @@ def test_lasting_delay_lengthens_the_budget_only_until_a_healthy_round():
     run_fleet(check_fleet)
 
 
-@pytest.mark.parametrize(("count", "is_committed"), [(FINISHER_COUNT, False), (QUORUM + 1, True)])
-def test_uncommitted_updates_count_if_the_quorum_survives_the_loss_of_a_domain(
-    monkeypatch, count, is_committed
-):
+@pytest.fixture
+def late_commits(monkeypatch):
     get_commit_delay = shard.get_commit_delay
 
     def get_long_delay(state, now):
@@ -84,6 +86,12 @@ def test_uncommitted_updates_count_if_the_quorum_survives_the_loss_of_a_domain(
             return get_commit_delay(state, now)
         return state.batch_started_at + 6 - now
 
+    monkeypatch.setattr(shard, "get_commit_delay", get_long_delay)
+
+
+@pytest.mark.usefixtures("late_commits")
+@pytest.mark.parametrize(("count", "is_committed"), [(FINISHER_COUNT, False), (QUORUM + 1, True)])
+def test_uncommitted_updates_count_if_the_quorum_survives_the_loss_of_a_domain(count, is_committed):
     async def check_fleet(fleet):
         fleet.get_finisher_count = lambda round_id: count
         rounds = await fleet.wait_for_rounds(2)
@@ -92,7 +100,44 @@ def test_uncommitted_updates_count_if_the_quorum_survives_the_loss_of_a_domain(
         expected = WORK_SECONDS + 6 if is_committed else BUDGET_SECONDS
         assert list_open_seconds(rounds) == pytest.approx([expected] * 2, abs=0.6)
 
-    monkeypatch.setattr(shard, "get_commit_delay", get_long_delay)
+    run_fleet(check_fleet)
+
+
+@pytest.mark.usefixtures("late_commits")
+@pytest.mark.parametrize(
+    ("sources", "targets", "seconds", "expected_phase"),
+    [
+        ("", ETCD, 3, Phase.PUBLISHED),
+        ("", ETCD, 30, Phase.PUBLISHED),
+        ("aggregator", ETCD, 6, Phase.PUBLISHED),
+        ("aggregator", "aggregator", 5, Phase.PUBLISHED),
+        ("aggregator", ETCD, 1000, Phase.ABANDONED),
+    ],
+)
+def test_seal_waits_for_the_uncommitted_quorum_after_an_outage_at_the_close(
+    sources, targets, seconds, expected_phase
+):
+    """`sources` and `targets` are prefixes of the names between which messages are lost."""
+
+    async def check_fleet(fleet):
+        environment = fleet.environment
+        pairs = itertools.permutations([ETCD, *environment.hosts], 2)
+        links = {(a, b) for a, b in pairs if a.startswith(sources) and b.startswith(targets)}
+        is_closed = asyncio.Event()
+
+        def block_links_at_close(before, after):
+            active = load_job(after, JOB_ID).active_round
+            if active and active.phase is Phase.DRAINING and not is_closed.is_set():
+                environment.blocked_links |= links | {(b, a) for a, b in links}
+                is_closed.set()
+
+        environment.write_listeners.append(block_links_at_close)
+        await is_closed.wait()
+        asyncio.get_running_loop().call_later(seconds, environment.blocked_links.clear)
+        async with asyncio.timeout(40):
+            round_, *_ = await fleet.wait_for_rounds(1)
+        assert round_.phase is expected_phase
+
     run_fleet(check_fleet)
 
 

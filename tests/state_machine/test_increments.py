@@ -101,6 +101,23 @@ def test_replica_refuses_an_increment_that_gives_another_sum(monkeypatch, change
     assert replies == {(PutIncrement, False), (PutCheckpoint, True)}
 
 
+def test_receipt_does_not_wait_for_a_replica_that_is_loading_the_round(monkeypatch):
+    async def check_cluster(environment):
+        devices = await open_round(environment, max_shard_count=1)
+        [head] = read_snapshot(environment).shard_heads[JOB_ID]
+        for host in environment.get_hosts("aggregator"):
+            if host.name != get_node_name(head.owner):
+                host.service._rounds.load_round = lambda *_: asyncio.Event().wait()
+        async with asyncio.timeout(1):
+            await upload_updates(environment, devices[:1])
+
+    use_encoding(monkeypatch, "int4")
+    records = record_requests(monkeypatch)
+    run_scenario(check_cluster)
+    replies = [(type(request), bool(reply)) for request, _, reply in records]
+    assert replies == [(PutIncrement, False), (PutCheckpoint, True)]
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_schedules_with_only_increments_keep_every_invariant(monkeypatch, seed):
     monkeypatch.setattr(increments, "_BYTES_PER_VALUE", 2**20)

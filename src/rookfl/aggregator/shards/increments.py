@@ -15,14 +15,16 @@ from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.aggregator.sum_protocols import SumProtocol
 from rookfl.aggregator.tasks import Report
 from rookfl.node.peers.tasks import PutCheckpoint, PutIncrement
-from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.tasks import has_failed, start_task
 from rookfl.tensors import Buffer, compute_digest
 
 logger = logging.getLogger(__name__)
 
 # A packed sum has about this many bytes per value.
 _BYTES_PER_VALUE = 5
+# A replica that needs longer for the round's model and plan requests the sum, which needs neither.
+_MAX_LOAD_SECONDS = 0.25
 
 
 class _Upload(Struct, frozen=True, array_like=True):
@@ -86,11 +88,11 @@ class IncrementReceiver:
         is_active = job and job.active_round and job.active_round.round_id == request.round_id
         if not is_active or (digest and not base):
             return b""
-        try:
-            context = await self._rounds.load_round(request.job_id, request.round_id)
-        except UnavailableError:
+        load_task = start_task(self._rounds.load_round(request.job_id, request.round_id))
+        await asyncio.wait([load_task], timeout=_MAX_LOAD_SECONDS)
+        if not load_task.done() or has_failed(load_task):
             return b""
-        total = await asyncio.to_thread(_add_uploads, context.protocol, base, increment)
+        total = await asyncio.to_thread(_add_uploads, load_task.result().protocol, base, increment)
         content = await self._checkpoints.copy_checkpoint([increment.header, total])
         if await asyncio.to_thread(compute_digest, content) != request.digest:
             logger.warning("job %s: an increment gives another checkpoint", request.job_id)

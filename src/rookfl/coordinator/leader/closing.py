@@ -41,12 +41,14 @@ class RoundCloser:
         self._select_protocol = select_protocol
         self._loop = asyncio.get_running_loop()
         self._holders_missing_since: float | None = None
+        # A round ID, and the local time since which its seal has waited for a committed quorum.
+        self._quorum_wait = 0, 0.0
 
     def discard_observations(self) -> None:
         """Call after a failed step, which leaves a gap in the observations."""
         if not self._view.is_connected:
             self.budget_monitor.record_outage()
-            self._holders_missing_since = None
+            self._holders_missing_since, self._quorum_wait = None, (0, 0.0)
 
     async def monitor_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         await self.budget_monitor.wait_for_imminent_close(active)
@@ -136,10 +138,22 @@ class RoundCloser:
         heads = snapshot.shard_heads[job.job_id]
         is_drained = all(head.is_drained or head.owner not in aggregators for head in heads)
         drain_seconds = _DRAIN_TIMEOUT_FACTOR * self._view.timeout_seconds
-        if is_drained or now >= active.phase_started_at + drain_seconds:
+        is_due = is_drained or now >= active.phase_started_at + drain_seconds
+        if is_due and not self._is_waiting_for_quorum(snapshot, job, active):
             await self._advance_round(snapshot, job.job_id, active, Phase.SEALED)
             # The uploads that the close has interrupted count toward the next budget.
             self._collector.start_collection()
+
+    def _is_waiting_for_quorum(self, snapshot: Snapshot, job: Job, active: Round) -> bool:
+        """A close counts on the uncommitted updates of all failure domains except one."""
+        owners = {head.owner for head in snapshot.shard_heads[job.job_id] if not head.is_drained}
+        domains = {n.failure_domain for n in snapshot.nodes.values() if n.instance in owners}
+        if len(domains) < 2 or snapshot.get_progress(job.job_id).update_count >= job.config.quorum:
+            return False
+        if self._quorum_wait[0] != active.round_id:
+            self._quorum_wait = active.round_id, self._loop.time()
+        waited_seconds = self._loop.time() - self._quorum_wait[1]
+        return waited_seconds < _HOLDER_TIMEOUT_FACTOR * self._view.timeout_seconds
 
 
 def _has_live_majority(snapshot: Snapshot) -> bool:
