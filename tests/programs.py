@@ -31,6 +31,7 @@ CONDA_PACKAGES = {
     "nodejs": ["node"],
     "openssl": ["openssl"],
     "prometheus": ["prometheus"],
+    "seaweedfs": ["weed"],
 }
 # Program name to its packages and its path. conda-forge has none of these.
 DEBIAN_PROGRAMS = {

@@ -1,6 +1,5 @@
 """`rookfl operator` and `rookfl audit`: named credentials, and the log of their changes."""
 
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, cast, get_args
 
 import typer
@@ -8,6 +7,7 @@ import typer
 from rookfl.cli.common.operator_session import operator_command
 from rookfl.cli.common.options import CommandError, JsonOption
 from rookfl.cli.common.output import escape_line, print_json, print_table
+from rookfl.cli.common.paths import check_directory
 from rookfl.protocol.access import OperatorRole, format_changes
 from rookfl.protocol.operator import DEFAULT_LIST_COUNT, format_unix_time
 
@@ -93,19 +93,23 @@ async def list_entries(
 @operator_command
 async def archive_entries(
     client: "OperatorClient",
-    directory: Annotated[Path, typer.Argument(file_okay=False, help="A backup directory.")],
+    directory: Annotated[
+        str, typer.Argument(callback=check_directory, help="A backup directory or s3:// URL.")
+    ],
     before: Annotated[
         int | None, typer.Option(min=1, help="Delete only earlier entries. Default: all.")
     ] = None,
 ) -> None:
     """Copy the audit log to a directory, then delete the copied entries from the cluster."""
     from rookfl.cluster.audit import check_saved_entries, save_audit_log
+    from rookfl.cluster.backup.directories import open_directory
 
-    log = await save_audit_log(client.get_audit_page, directory)
+    destination = open_directory(directory)
+    log = await save_audit_log(client.get_audit_page, destination)
     before = before or log.last_sequence + 1
     if before > log.last_sequence + 1:
         raise CommandError(f"--before is {before}, but the last entry is {log.last_sequence}")
-    log_directory = directory / "audit" / log.log_id
-    check_saved_entries(log_directory, await client.list_audit_entries(count=None))
+    log_directory = destination.format_path(f"audit/{log.log_id}")
+    check_saved_entries(destination, log.log_id, await client.list_audit_entries(count=None))
     await client.prune_audit_log(log.log_id, before)
     typer.echo(f"The entries before {before} are archived in {log_directory}")

@@ -1,4 +1,4 @@
-"""`rookfl backup`: copy jobs to a directory, and restore them into a new cluster."""
+"""`rookfl backup`: copy jobs to a directory or a bucket, and restore them into a new cluster."""
 
 import asyncio
 from collections.abc import Sequence
@@ -10,6 +10,7 @@ import typer
 from rookfl.cli.common.operator_session import NamedJobArgument, backup_command
 from rookfl.cli.common.options import CommandError
 from rookfl.cli.common.output import format_size
+from rookfl.cli.common.paths import check_directory, check_existing_directory
 from rookfl.cli.node import ConfigArgument
 from rookfl.protocol.errors import ProtocolError
 from rookfl.system.durable_files import write_output_file
@@ -21,9 +22,10 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Back up and restore jobs.", no_args_is_help=True)
 
-DirectoryArgument = Annotated[Path, typer.Argument(file_okay=False, help="The backup directory.")]
+_DIRECTORY_HELP = "The backup directory, or s3://BUCKET/PREFIX."
+DirectoryArgument = Annotated[str, typer.Argument(callback=check_directory, help=_DIRECTORY_HELP)]
 ExistingDirectoryArgument = Annotated[
-    Path, typer.Argument(exists=True, file_okay=False, help="The backup directory.")
+    str, typer.Argument(callback=check_existing_directory, help=_DIRECTORY_HELP)
 ]
 
 
@@ -83,8 +85,8 @@ def expire_backup(
         typer.echo(f"Job {job_id}: deleted from {directory}")
         if kept_count:
             typer.echo(
-                f"Kept {kept_count} manifests in {directory / 'blobs' / job_id}, which may be the "
-                "archive of another job with this ID"
+                f"Kept {kept_count} manifests in {directory.rstrip('/')}/blobs/{job_id}, "
+                "which may be the archive of another job with this ID"
             )
 
 

@@ -37,7 +37,7 @@ from rookfl.cli.node import (
 )
 from rookfl.protocol.errors import ProtocolError
 from rookfl.simulator.text.records import CorpusError
-from rookfl.system.errors import ClusterError
+from rookfl.system.errors import ClusterError, ObjectStoreError
 from rookfl.system.process.memory import restart_with_block_cache
 from rookfl.system.serialization.config_files import ConfigError
 
@@ -103,5 +103,13 @@ def run_cli() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="rookfl")
-    except (ClusterError, CommandError, ConfigError, CorpusError, OSError, ProtocolError) as error:
+    except (
+        ClusterError,
+        CommandError,
+        ConfigError,
+        CorpusError,
+        ObjectStoreError,
+        OSError,
+        ProtocolError,
+    ) as error:
         sys.exit(f"error: {escape_unprintable(str(error))}")

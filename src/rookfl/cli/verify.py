@@ -4,7 +4,6 @@ import contextlib
 import re
 import sys
 from collections.abc import Iterable
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -17,6 +16,7 @@ from rookfl.cli.common.operator_session import (
 )
 from rookfl.cli.common.options import CommandError, JsonOption
 from rookfl.cli.common.output import create_progress, print_json
+from rookfl.cli.common.paths import check_existing_directory
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -43,12 +43,11 @@ async def verify_job(
         ),
     ] = None,
     archive_directory: Annotated[
-        Path | None,
+        str | None,
         typer.Option(
             "--archive",
-            exists=True,
-            file_okay=False,
-            help="An archive or a backup, for the blobs that the cluster no longer has.",
+            callback=check_existing_directory,
+            help="An archive or a backup (a directory or s3:// URL), for what the cluster lacks.",
         ),
     ] = None,
     as_json: JsonOption = False,

@@ -12,6 +12,10 @@ from urllib.parse import urlsplit
 
 from rookfl.auth.certificates import CertificateAuthority
 from rookfl.cluster.audit import save_audit_log
+from rookfl.cluster.backup.directories import (
+    DirectoryAddress,
+    open_directory,
+)
 from rookfl.cluster.backup.files import BackupFile
 from rookfl.cluster.backup.saving import write_backup
 from rookfl.cluster.directory import CA_FILE, CERTIFICATE_FILE, KEY_FILE
@@ -52,14 +56,14 @@ _RETRY_SECONDS = 0.2
 
 
 async def salvage_jobs(
-    config: CoordinatorConfig, directory: Path
+    config: CoordinatorConfig, directory: DirectoryAddress
 ) -> tuple[list[BackupFile], list[str]]:
     """Return the backups written and the errors of the rest. The source data is not changed."""
     has_data = MemberDirectory(config).has_etcd_data() or _get_database_path(config).exists()
     if config.etcd_member is None or not has_data:
         raise ClusterError(f"{config.name} has no etcd data in {config.data_directory}")
     _check_members_are_stopped(config.etcd_member)
-    blobs, saved_blobs = BlobStore(config.data_directory / "blobs"), BlobStore(directory / "blobs")
+    blobs, saved_blobs = BlobStore(config.data_directory / "blobs"), open_directory(directory)
 
     async def read_blob(blob_id: BlobId) -> bytes | None:
         return blobs.read_blob(blob_id)

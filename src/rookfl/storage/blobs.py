@@ -49,13 +49,9 @@ class BlobStore:
 
     def write_blob(self, blob_id: BlobId, content: Buffer) -> None:
         """Return once `content` survives a power loss. The digest is of the uncompressed bytes."""
-        if compute_digest(content) != blob_id.digest:
-            raise OSError(f"the content does not have digest {blob_id.digest}")
-        path = self._get_path(blob_id, blob_id.generation)
-        other_path = path.with_suffix(COMPRESSED_SUFFIX)
-        if _is_json(content):
-            path, other_path = other_path, path
-            content = gzip.compress(content, compresslevel=6, mtime=0)
+        suffix, content = encode_blob(content, blob_id.digest)
+        path = self._get_path(blob_id, blob_id.generation).with_suffix(suffix)
+        other_path = path.with_suffix("" if suffix else COMPRESSED_SUFFIX)
         space = self._disk_space
         with space.reserve_capacity(len(content)) if space else contextlib.nullcontext():
             self._generations.setdefault(blob_id.job_id, set()).add(blob_id.generation)
@@ -163,6 +159,29 @@ class BlobStore:
         return self._get_job_directory(blob_id.job_id, generation) / name / blob_id.digest
 
 
+def encode_blob(content: Buffer, digest: str) -> tuple[str, Buffer]:
+    """Return the suffix of the blob's file name, and the file's bytes."""
+    if compute_digest(content) != digest:
+        raise OSError(f"the content does not have digest {digest}")
+    if _is_json(content):
+        return COMPRESSED_SUFFIX, gzip.compress(content, compresslevel=6, mtime=0)
+    return "", content
+
+
+def decode_blob(content: bytes, path: str, digest: str) -> bytes | None:
+    """Return the blob in the file at `path`, which has `content`, or None if it is corrupt."""
+    try:
+        if path.endswith(COMPRESSED_SUFFIX):
+            content = gzip.decompress(content)
+    except (OSError, EOFError, zlib.error) as error:
+        logger.error("blob %s is unreadable or corrupt: %s", path, error)
+        return None
+    if compute_digest(content) != digest:
+        logger.error("blob %s is corrupt", path)
+        return None
+    return content
+
+
 def _is_json(content: Buffer) -> bool:
     """Every other blob is safetensors, which starts with a 64-bit length and compresses poorly."""
     head = bytes(content[:8])
@@ -171,15 +190,9 @@ def _is_json(content: Buffer) -> bool:
 
 def _read_file(path: Path, digest: str) -> bytes | None:
     try:
-        content = path.read_bytes()
-        if path.suffix == COMPRESSED_SUFFIX:
-            content = gzip.decompress(content)
+        return decode_blob(path.read_bytes(), str(path), digest)
     except FileNotFoundError:
         return None
-    except (OSError, EOFError, zlib.error) as error:
+    except OSError as error:
         logger.error("blob %s is unreadable or corrupt: %s", path, error)
         return None
-    if compute_digest(content) != digest:
-        logger.error("blob %s is corrupt", path)
-        return None
-    return content

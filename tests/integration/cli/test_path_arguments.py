@@ -8,8 +8,10 @@ from testkit.deployment import run_rookfl
 @pytest.mark.parametrize(
     "arguments",
     [
-        ("backup", "create", "s3://bucket/backup"),
-        ("job", "archive", "job", "s3://bucket/archive", "--before=2"),
+        ("backup", "create", "gs://bucket/backup"),
+        ("job", "archive", "job", "s3:/bucket/archive", "--before=2"),
+        ("verify", "--archive=https://bucket/archive"),
+        ("job", "fetch", "--output=s3://bucket/model"),
         ("job", "fetch", "--output=gs://bucket/model"),
         ("cluster", "init", "--cluster=file:///cluster"),
         ("model", "https://example.com/model"),

@@ -1,4 +1,4 @@
-"""Refuses a URL as the value of a path parameter, which would name a local directory."""
+"""Checks path parameters. A URL in place of a path would name a local directory."""
 
 import functools
 from collections.abc import Callable
@@ -18,6 +18,27 @@ def add_path_checks(app: typer.Typer) -> None:
     for group in app.registered_groups:
         if group.typer_instance:
             add_path_checks(group.typer_instance)
+
+
+def check_directory(address: str | None) -> str | None:
+    """The callback of a parameter that is a local directory or an `s3://` URL."""
+    if address is not None and not address.startswith("s3://"):
+        try:
+            check_local_path(Path(address))
+        except ValueError as error:
+            raise CommandError(f"{error}. The only supported URL is s3://BUCKET/PREFIX") from error
+        if Path(address).is_file():
+            raise typer.BadParameter(f"Directory {address!r} is a file.")
+    return address
+
+
+def check_existing_directory(address: str | None) -> str | None:
+    if check_directory(address) is not None:
+        from rookfl.cluster.backup.directories import open_directory
+
+        if not open_directory(address or "").has_directory(""):
+            raise typer.BadParameter(f"Directory {address!r} does not exist.")
+    return address
 
 
 def _add_path_check(callback: Callable[..., Any]) -> Callable[..., Any]:

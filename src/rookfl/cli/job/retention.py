@@ -1,6 +1,5 @@
 """The `rookfl job` commands that delete, or protect, what a job has published."""
 
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -8,6 +7,7 @@ import typer
 from rookfl.cli.common.operator_session import NamedJobArgument, operator_command
 from rookfl.cli.common.options import JsonOption
 from rookfl.cli.common.output import create_progress, print_json
+from rookfl.cli.common.paths import check_directory
 from rookfl.cli.job.status import print_job
 
 if TYPE_CHECKING:
@@ -56,7 +56,10 @@ async def archive_manifests(
     client: "OperatorClient",
     job_id: NamedJobArgument,
     directory: Annotated[
-        Path, typer.Argument(file_okay=False, help="The archive. It may be the backup directory.")
+        str,
+        typer.Argument(
+            callback=check_directory, help="A directory or s3:// URL, such as the backup's."
+        ),
     ],
     before_version: Annotated[
         int, typer.Option("--before", min=1, help="The oldest version that keeps its manifest.")

@@ -2,41 +2,45 @@
 
 import time
 from collections.abc import Collection
-from pathlib import Path
+from pathlib import PurePosixPath
 
 from msgspec import structs
 
 from rookfl.cluster.archive import (
     read_unlisted_manifests,
 )
-from rookfl.cluster.backup.files import LOCK_FILE, lock_directory, read_backup, write_backup_file
+from rookfl.cluster.backup.directories import (
+    DirectoryAddress,
+    open_directory,
+    parse_blob_name,
+)
+from rookfl.cluster.backup.files import format_backup_name, read_backup, write_backup_file
 from rookfl.cluster.backup.missing_blobs import find_record
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.erasure import erase_sums
-from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.records import encode_record
 from rookfl.system.errors import ClusterError
-from rookfl.system.file_lock import lock_file
 
 
-def expire_absent_jobs(directory: Path, job_ids: Collection[str]) -> list[str]:
+def expire_absent_jobs(directory: DirectoryAddress, job_ids: Collection[str]) -> list[str]:
     """Let `expire_blobs` delete the private sums of the saved jobs other than `job_ids`.
 
     Such a job may await its restore, so this waits for the end of its audit period, and keeps the
     privacy state with which it could continue. Return the errors.
     """
-    errors = []
-    with lock_directory(directory):
-        for path in sorted(directory.glob("*.json")):
-            if path.stem in job_ids or not (directory / "blobs" / path.stem).is_dir():
+    directory, errors = open_directory(directory), []
+    with directory.hold_lock():
+        for name, file in sorted(directory.list_files("", is_recursive=False).items()):
+            job_id = name.removesuffix(".json")
+            if job_id in (name, *job_ids) or not directory.has_directory(f"blobs/{job_id}"):
                 continue
             try:
-                backup_file = read_backup(directory, path.stem)
+                backup_file = read_backup(directory, job_id)
             except (ClusterError, OSError) as error:
                 errors.append(str(error))
                 continue
             job, version = backup_file.job, backup_file.backup.versions[-1].version
-            published_at = job.latest.published_unix_time or path.stat().st_mtime
+            published_at = job.latest.published_unix_time or file.modified_unix_time
             if job.is_private and time.time() >= published_at + job.config.privacy_audit_seconds:
                 job = erase_sums(job, version)
                 backup = structs.replace(backup_file.backup, job_record=encode_record(job))
@@ -45,14 +49,18 @@ def expire_absent_jobs(directory: Path, job_ids: Collection[str]) -> list[str]:
 
 
 def expire_blobs(
-    directory: Path, job_id: str, before_version: int | None = None, keep_models: bool = False
+    directory: DirectoryAddress,
+    job_id: str,
+    before_version: int | None = None,
+    keep_models: bool = False,
 ) -> int:
     """Delete what the cluster had deleted at the last backup. Return the number of bytes freed.
 
     Manifests stay, because `directory` may be their archive, also for another job with this ID.
     """
-    with lock_file(directory / LOCK_FILE):
-        backup_file, store = read_backup(directory, job_id), BlobStore(directory / "blobs")
+    directory = open_directory(directory)
+    with directory.hold_lock():
+        backup_file = read_backup(directory, job_id)
         job, versions = backup_file.job, backup_file.backup.versions
         expired_blobs: list[BlobId] = []
         for record in versions:
@@ -65,19 +73,23 @@ def expire_blobs(
                 privacy_digest = manifest.privacy.state_digest if manifest.privacy else None
                 unused = manifest.sum_digest, manifest.optimizer_digest, privacy_digest
                 expired_blobs += (BlobId(job_id, blob_id.version, item) for item in unused if item)
-        freed_bytes = 0
-        for blob_id in expired_blobs:
-            if before_version is None or blob_id.version < before_version:
-                freed_bytes += store.list_blobs(job_id, blob_id.version).get(blob_id.digest, 0)
-                store.delete_blob(blob_id)
-    return freed_bytes
+        deleted_blobs = {
+            item
+            for item in expired_blobs
+            if before_version is None or item.version < before_version
+        }
+        files = directory.list_files(f"blobs/{job_id}")
+        names = [name for name in files if parse_blob_name(name) in deleted_blobs]
+        directory.delete_files(names)
+    return sum(files[name].size for name in names)
 
 
-def delete_backup(directory: Path, job_id: str) -> int:
+def delete_backup(directory: DirectoryAddress, job_id: str) -> int:
     """Return the number of manifests that stay, because they may be another job's archive."""
-    with lock_file(directory / LOCK_FILE):
+    directory = open_directory(directory)
+    with directory.hold_lock():
         versions = read_backup(directory, job_id).backup.versions
-        store, kept_digests, shared_end = BlobStore(directory / "blobs"), set[str](), 0
+        kept_digests, shared_end = set[str](), 0
         for blob_id, manifest in read_unlisted_manifests(directory, job_id, versions):
             kept_digests.add(blob_id.digest)
             # Jobs with equal settings and initial models share their first manifests.
@@ -86,10 +98,9 @@ def delete_backup(directory: Path, job_id: str) -> int:
                 shared_end = max(shared_end, blob_id.version)
         kept_digests.update(item.manifest_digest for item in versions if item.version < shared_end)
         if kept_digests:
-            for path in (directory / "blobs" / job_id).glob("*/*"):
-                if path.stem not in kept_digests:
-                    path.unlink()
+            names = directory.list_files(f"blobs/{job_id}")
+            directory.delete_files([n for n in names if PurePosixPath(n).stem not in kept_digests])
         else:
-            store.delete_generations(job_id, 1)
-        (directory / f"{job_id}.json").unlink()
+            directory.delete_directory(f"blobs/{job_id}")
+        directory.delete_files([format_backup_name(job_id)])
     return len(kept_digests)

@@ -1,27 +1,18 @@
 """A backup directory holds `<job>.json`, and the blobs in the layout of a coordinator's store."""
 
-import contextlib
-from collections.abc import Iterator
-from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct, structs
 
-from rookfl.cluster.archive import (
-    check_archive_directory,
-)
+from rookfl.cluster.backup.directories import BackupDirectory, DirectoryAddress, open_directory
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.administration import JobBackup
 from rookfl.storage.state.records import decode_job
 from rookfl.system.errors import ClusterError
-from rookfl.system.file_lock import lock_file
-from rookfl.system.private_files import write_private_file
 from rookfl.tensors import compute_digest
-
-LOCK_FILE = "backup.lock"
 
 
 class BackupFile(Struct, frozen=True):
@@ -40,17 +31,13 @@ class BackupFile(Struct, frozen=True):
         return decode_job(self.backup.job_record)
 
 
-@contextlib.contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    check_archive_directory(directory)
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with lock_file(directory / LOCK_FILE):
-        yield
+def format_backup_name(job_id: str) -> str:
+    return f"{job_id}.json"
 
 
-def read_backup(directory: Path, job_id: str) -> BackupFile:
-    path = directory / f"{job_id}.json"
-    content = path.read_bytes()
+def read_backup(directory: DirectoryAddress, job_id: str) -> BackupFile:
+    directory, name = open_directory(directory), format_backup_name(job_id)
+    path, content = directory.format_path(name), directory.read_file(name)
     try:
         backup_file = msgspec.json.decode(content, type=BackupFile)
         if backup_file.checksum is not None and backup_file.checksum != _compute_checksum(content):
@@ -64,11 +51,11 @@ def read_backup(directory: Path, job_id: str) -> BackupFile:
     return backup_file
 
 
-def write_backup_file(directory: Path, backup_file: BackupFile) -> BackupFile:
+def write_backup_file(directory: BackupDirectory, backup_file: BackupFile) -> BackupFile:
     checksum = _compute_checksum(msgspec.json.encode(backup_file))
     backup_file = structs.replace(backup_file, checksum=checksum)
-    path = directory / f"{backup_file.job.job_id}.json"
-    write_private_file(path, msgspec.json.encode(backup_file).decode())
+    name = format_backup_name(backup_file.job.job_id)
+    directory.write_file(name, msgspec.json.encode(backup_file).decode())
     return backup_file
 
 

@@ -1,9 +1,11 @@
 """Backups of several jobs, which together hold the model of every saved release."""
 
 from collections.abc import Iterable, Mapping
-from pathlib import Path
 
 from rookfl.client.operator import OperatorClient
+from rookfl.cluster.backup.directories import (
+    DirectoryAddress,
+)
 from rookfl.cluster.backup.files import BackupFile
 from rookfl.cluster.backup.missing_blobs import find_record
 from rookfl.cluster.backup.saving import back_up_job
@@ -15,7 +17,7 @@ _MAX_PASS_COUNT = 4
 
 
 async def back_up_jobs(
-    client: OperatorClient, job_ids: Iterable[str], directory: Path
+    client: OperatorClient, job_ids: Iterable[str], directory: DirectoryAddress
 ) -> tuple[list[BackupFile], list[str]]:
     """Return the backups and the errors.
 

@@ -5,12 +5,16 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
-from pathlib import Path
 from typing import TypeVar
 
 from msgspec import structs
 
 from rookfl.client.operator import OperatorClient
+from rookfl.cluster.backup.directories import (
+    BackupDirectory,
+    DirectoryAddress,
+    open_directory,
+)
 from rookfl.cluster.backup.files import (
     BackupFile,
     read_backup,
@@ -35,7 +39,6 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, apply_policy
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.operator import JobStatus
-from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.versions import PAGE_SIZE, encode_page
 from rookfl.system.errors import ClusterError
@@ -44,7 +47,7 @@ from rookfl.tensors import compute_digest
 T = TypeVar("T")
 R = TypeVar("R")
 
-_CONCURRENT_UPLOAD_COUNT = 8
+_CONCURRENT_TRANSFER_COUNT = 8
 # A restore undoes prunes only if the job then needs at most this part of the free disk space.
 _MAX_UNPRUNED_DISK_FRACTION = 0.5
 
@@ -56,7 +59,7 @@ class IncompleteRestoreError(ClusterError):
 async def restore_job(
     client: OperatorClient,
     job_id: str,
-    directory: Path,
+    directory: DirectoryAddress,
     *,
     added_pins: Collection[int] = (),
     served_release: int | None = None,
@@ -66,9 +69,10 @@ async def restore_job(
 
     Raises `IncompleteRestoreError` after restoring the intact part of a damaged backup.
     """
-    backup_file, store = read_backup(directory, job_id), BlobStore(directory / "blobs")
+    directory = open_directory(directory)
+    backup_file = read_backup(directory, job_id)
     listed_version = backup_file.backup.versions[-1].version
-    backup_file = await asyncio.to_thread(_remove_damaged_versions, backup_file, store)
+    backup_file = await asyncio.to_thread(_remove_damaged_versions, backup_file, directory)
     versions = backup_file.backup.versions
     saved = versions[-1]
     try:
@@ -76,11 +80,12 @@ async def restore_job(
         restore_releases(backup_file.job.releases, 0, served_release, time.time())
     except ReleaseError as error:
         raise ClusterError(str(error)) from error
-    job = await asyncio.to_thread(_adopt_saved_blobs, backup_file, store, added_pins)
+    saved_blobs = await asyncio.to_thread(directory.list_blobs, job_id)
+    job = _adopt_saved_blobs(backup_file, saved_blobs, added_pins)
     job = _select_restored_models(job, versions, added_pins)
 
     def read_blob(blob_id: BlobId) -> bytes:
-        if (content := store.read_blob(blob_id)) is None:
+        if (content := directory.read_blob(blob_id)) is None:
             raise ClusterError(f"{directory} has no intact copy of {blob_id}")
         return content
 
@@ -102,27 +107,35 @@ async def restore_job(
     if list_retained_blobs(pruned_job) != list_retained_blobs(job):
         content = read_blob(BlobId(job_id, saved.version, saved.manifest_digest))
         reply = await client.restore_blob(job_id, saved.version, saved.manifest_digest, content)
-        size = await asyncio.to_thread(_measure_retained_size, job, versions, store)
+        size = sum(saved_blobs[b].size for b in list_retained_blobs(job) if b in saved_blobs)
         available_bytes = reply.available_disk_bytes
         if available_bytes is not None and size > _MAX_UNPRUNED_DISK_FRACTION * available_bytes:
             job = pruned_job
-    absent_blobs = await asyncio.to_thread(
-        lambda: {item for item in list_retained_blobs(job) if store.read_blob(item) is None}
-    )
+
+    async def is_intact(blob_id: BlobId) -> bool:
+        return await asyncio.to_thread(directory.read_blob, blob_id) is not None
+
+    retained_blobs = list_retained_blobs(job)
+    results = await _map_concurrently(is_intact, retained_blobs)
+    absent_blobs = {
+        item for item, result in zip(retained_blobs, results, strict=True) if not result
+    }
     intact_blobs = set(list_retained_blobs(job)) - absent_blobs
     job = exclude_blobs(job, versions, absent_blobs)
     pins = (n for n in job.pinned_versions if n <= saved.version and job.retained.has_model(n))
     job = structs.replace(job, pinned_versions=tuple(pins))
     missing_blob_count = len(absent_blobs.intersection(list_retained_blobs(job)))
     omitted_blobs = intact_blobs.difference(list_retained_blobs(job))
-    await _upload_items(upload_blob, [b for b in list_retained_blobs(job) if b not in absent_blobs])
+    await _map_concurrently(
+        upload_blob, [b for b in list_retained_blobs(job) if b not in absent_blobs]
+    )
     evaluations = [
         structs.replace(item, state="cancelled") if item.state == "pending" else item
         for item in backup_file.evaluations
     ]
     salt = secrets.token_hex(16)
     restore_id = compute_digest(salt.encode())
-    await _upload_items(
+    await _map_concurrently(
         partial(client.restore_evaluation, job_id, restore_id=restore_id), evaluations
     )
     page_digests = await _upload_pages(client, job_id, versions)
@@ -160,23 +173,23 @@ async def restore_job(
     return status
 
 
-def _remove_damaged_versions(backup_file: BackupFile, store: BlobStore) -> BackupFile:
+def _remove_damaged_versions(backup_file: BackupFile, directory: BackupDirectory) -> BackupFile:
     """Return the backup up to its last version with an intact model and manifest."""
     job, versions = backup_file.job, backup_file.backup.versions
     for record in reversed(versions):
         blob_ids = [BlobId(job.job_id, record.version, item) for item in record.permanent_digests]
-        if not record.is_lost and all(map(store.read_blob, blob_ids)):
+        if not record.is_lost and all(map(directory.read_blob, blob_ids)):
             backup = structs.replace(
                 backup_file.backup,
                 job_record=encode_record(retain_last_version(job, record.version)),
                 versions=versions[: job.numbering.get_index(record.version) + 1],
             )
             return structs.replace(backup_file, backup=backup)
-    raise ClusterError(f"the backup has no intact version of job {job.job_id!r}")
+    raise ClusterError(f"the backup in {directory} has no intact version of job {job.job_id!r}")
 
 
 def _adopt_saved_blobs(
-    backup_file: BackupFile, store: BlobStore, added_pins: Collection[int]
+    backup_file: BackupFile, saved_blobs: Collection[BlobId], added_pins: Collection[int]
 ) -> Job:
     """Return the job with the models and sums that the backup has, even if they were pruned."""
     job, versions = backup_file.job, backup_file.backup.versions
@@ -184,9 +197,11 @@ def _adopt_saved_blobs(
     model_versions, first_model_version, first_sum_version = [], 0, job.first_sum_version
     unpruned_job = structs.replace(job, first_model_version=0)
     for record in versions:
-        absent_digests = set(unpruned_job.get_retained_digests(record)).difference(
-            job.get_retained_digests(record), store.list_blobs(job.job_id, record.version)
-        )
+        absent_digests = {
+            digest
+            for digest in unpruned_job.get_retained_digests(record)
+            if BlobId(job.job_id, record.version, digest) not in saved_blobs
+        }.difference(job.get_retained_digests(record))
         if record.model_digest in absent_digests:
             first_model_version = record.version + 1
         else:
@@ -238,25 +253,16 @@ def _repeat_prunes(job: Job, saved: Job) -> Job:
     )
 
 
-def _measure_retained_size(job: Job, versions: Sequence[VersionRecord], store: BlobStore) -> int:
-    return sum(
-        size
-        for record in versions
-        for digest, size in store.list_blobs(job.job_id, record.version).items()
-        if digest in job.get_retained_digests(record)
-    )
-
-
-def _list_cyclic_sources(directory: Path, job: Job) -> list[str]:
+def _list_cyclic_sources(directory: BackupDirectory, job: Job) -> list[str]:
     """Return the saved jobs that hold releases of `job`, and whose own releases need `job`."""
-    backups, store = dict[str, BackupFile](), BlobStore(directory / "blobs")
+    backups = dict[str, BackupFile]()
 
     def needs_job(job_id: str, visited_ids: set[str]) -> bool:
         if job_id == job.job_id or job_id in visited_ids:
             return job_id == job.job_id
         visited_ids.add(job_id)
         try:
-            backups[job_id] = _remove_damaged_versions(read_backup(directory, job_id), store)
+            backups[job_id] = _remove_damaged_versions(read_backup(directory, job_id), directory)
         except (ClusterError, OSError):
             return False
         models = list_pinned_models(backups[job_id].job.releases)
@@ -266,7 +272,7 @@ def _list_cyclic_sources(directory: Path, job: Job) -> list[str]:
         record = find_record(backups[model.job_id].backup.versions, model.version)
         blob_id = BlobId(model.job_id, model.version, model.digest)
         is_listed = record is not None and record.model_digest == model.digest
-        return is_listed and store.read_blob(blob_id) is not None
+        return is_listed and directory.read_blob(blob_id) is not None
 
     models = [model for model in list_pinned_models(job.releases) if model.job_id != job.job_id]
     return [
@@ -276,11 +282,11 @@ def _list_cyclic_sources(directory: Path, job: Job) -> list[str]:
     ]
 
 
-async def _upload_items(upload_item: Callable[[T], Awaitable[R]], items: Sequence[T]) -> list[R]:
+async def _map_concurrently(function: Callable[[T], Awaitable[R]], items: Sequence[T]) -> list[R]:
     results = []
-    for start in range(0, len(items), _CONCURRENT_UPLOAD_COUNT):
-        batch = items[start : start + _CONCURRENT_UPLOAD_COUNT]
-        results += await asyncio.gather(*map(upload_item, batch))
+    for start in range(0, len(items), _CONCURRENT_TRANSFER_COUNT):
+        batch = items[start : start + _CONCURRENT_TRANSFER_COUNT]
+        results += await asyncio.gather(*map(function, batch))
     return results
 
 
@@ -292,4 +298,4 @@ async def _upload_pages(
     async def upload_page(end: int) -> str:
         return await client.restore_page(job_id, encode_page(versions[end - PAGE_SIZE : end]))
 
-    return await _upload_items(upload_page, range(PAGE_SIZE, len(versions), PAGE_SIZE))
+    return await _map_concurrently(upload_page, range(PAGE_SIZE, len(versions), PAGE_SIZE))

@@ -1,18 +1,20 @@
 """Adds the new versions of one job to a backup directory."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
-from pathlib import Path
+import contextlib
+from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from msgspec import structs
 
 from rookfl.client.operator import OperatorClient
-from rookfl.cluster.archive import (
-    delete_abandoned_files,
+from rookfl.cluster.backup.directories import (
+    BackupDirectory,
+    DirectoryAddress,
+    open_directory,
 )
 from rookfl.cluster.backup.files import (
     BackupFile,
-    lock_directory,
+    format_backup_name,
     read_backup,
     write_backup_file,
 )
@@ -29,7 +31,6 @@ from rookfl.core.records.releases import (
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.administration import JobBackup
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.system.errors import ClusterError
 
@@ -37,7 +38,9 @@ from rookfl.system.errors import ClusterError
 BlobSource = Callable[[BlobId], Awaitable[bytes | None]]
 
 
-async def back_up_job(client: OperatorClient, job_id: str, directory: Path) -> BackupFile:
+async def back_up_job(
+    client: OperatorClient, job_id: str, directory: DirectoryAddress
+) -> BackupFile:
     async def fetch_blob(blob_id: BlobId) -> bytes | None:
         try:
             return await client.get_blob(job_id, blob_id.version, blob_id.digest)
@@ -46,8 +49,9 @@ async def back_up_job(client: OperatorClient, job_id: str, directory: Path) -> B
                 raise
             return None
 
+    directory = open_directory(directory)
     # A record that was read before the lock could replace a newer one.
-    with lock_directory(directory):
+    with directory.hold_lock():
         backup, evaluations = await client.get_backup(job_id), list[FleetEvaluation]()
         before_id = decode_job(backup.job_record).evaluation_count + 1
         while before_id > 1 and (page := await client.list_evaluations(job_id, before_id)):
@@ -59,7 +63,7 @@ async def back_up_job(client: OperatorClient, job_id: str, directory: Path) -> B
 async def write_backup(
     backup: JobBackup,
     fetch_blob: BlobSource,
-    directory: Path,
+    directory: DirectoryAddress,
     evaluations: Sequence[FleetEvaluation] = (),
     *,
     is_live: bool = False,
@@ -68,25 +72,25 @@ async def write_backup(
 
     A source that `is_live` returns None only for the blobs that it has pruned during this call.
     """
-    with lock_directory(directory):
+    directory = open_directory(directory)
+    with directory.hold_lock():
         return await _write_locked_backup(backup, fetch_blob, directory, evaluations, is_live)
 
 
 async def _write_locked_backup(
     backup: JobBackup,
     fetch_blob: BlobSource,
-    directory: Path,
+    directory: BackupDirectory,
     evaluations: Sequence[FleetEvaluation],
     is_live: bool,
 ) -> BackupFile:
-    job, store = decode_job(backup.job_record), BlobStore(directory / "blobs")
+    job = decode_job(backup.job_record)
     numbers = [record.version for record in backup.versions]
     if numbers != list(map(job.numbering.get_version, range(len(numbers)))):
         raise ClusterError(f"the source's versions of job {job.job_id!r} are not consecutive")
-    delete_abandoned_files(directory, store)
-    path = directory / f"{job.job_id}.json"
-    saved = read_backup(directory, job.job_id) if path.exists() else None
-
+    path, saved = directory.format_path(format_backup_name(job.job_id)), None
+    with contextlib.suppress(FileNotFoundError):
+        saved = read_backup(directory, job.job_id)
     if saved:
         backup = _replace_rebuilt_records(backup, saved.backup)
         saved = structs.replace(saved, backup=_replace_rebuilt_records(saved.backup, backup))
@@ -123,13 +127,29 @@ async def _write_locked_backup(
             pruned_blobs.add(blob_id)
         return content
 
-    versions, absent_blobs = await _copy_blobs(job, backup.versions, fetch_unless_lost, store)
+    verified_blobs = (
+        await asyncio.to_thread(_list_verified_blobs, directory, saved) if saved else ()
+    )
+    versions, absent_blobs = await _copy_blobs(
+        job, backup.versions, fetch_unless_lost, directory, verified_blobs
+    )
     check_history(versions)
     job = retain_last_version(job, versions[-1].version)
     job = exclude_pruned_blobs(job, versions, pruned_blobs.intersection(absent_blobs))
     missing_blobs = [blob_id for blob_id in absent_blobs if blob_id not in pruned_blobs]
     backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
     return write_backup_file(directory, BackupFile(2, backup, missing_blobs, list(evaluations)))
+
+
+def _list_verified_blobs(directory: BackupDirectory, saved: BackupFile) -> set[BlobId]:
+    """Return the blobs that were read back before `saved` was written, and are unchanged."""
+    job = saved.job
+    unchanged_blobs = directory.list_unchanged_blobs(job.job_id, format_backup_name(job.job_id))
+    return unchanged_blobs.difference(saved.missing_blobs).intersection(
+        BlobId(job.job_id, record.version, digest)
+        for record in saved.backup.versions
+        for digest in job.get_retained_digests(record)
+    )
 
 
 def _replace_rebuilt_records(backup: JobBackup, other: JobBackup) -> JobBackup:
@@ -175,7 +195,11 @@ def _can_replace_record(saved: Job, job: Job, is_live: bool) -> bool:
 
 
 async def _copy_blobs(
-    job: Job, versions: list[VersionRecord], fetch_blob: BlobSource, store: BlobStore
+    job: Job,
+    versions: list[VersionRecord],
+    fetch_blob: BlobSource,
+    directory: BackupDirectory,
+    verified_blobs: Collection[BlobId],
 ) -> tuple[list[VersionRecord], list[BlobId]]:
     """Return the versions up to the last with a model and a manifest, and their absent blobs."""
     versions, missing_blobs = list(versions), list[BlobId]()
@@ -185,12 +209,14 @@ async def _copy_blobs(
         absent_blobs = []
         for digest in dict.fromkeys(required_digests + retained_digests):
             blob_id = BlobId(job.job_id, record.version, digest)
-            if await asyncio.to_thread(store.read_blob, blob_id) is not None:
+            if blob_id in verified_blobs and not is_last:
+                continue
+            if await asyncio.to_thread(directory.read_blob, blob_id) is not None:
                 continue
             if (content := await fetch_blob(blob_id)) is None:
                 absent_blobs.append(blob_id)
             else:
-                await asyncio.to_thread(store.write_blob, blob_id, content)
+                await asyncio.to_thread(directory.write_blob, blob_id, content)
         if is_last and (record.is_lost or any(b.digest in required_digests for b in absent_blobs)):
             versions.pop()
         else:
