@@ -11,7 +11,8 @@ from tests.programs import require_program
 
 
 def find_free_port(host):
-    with socket.create_server((host, 0)) as probe:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    with socket.create_server((host, 0), family=family) as probe:
         return probe.getsockname()[1]
 
 
@@ -30,10 +31,11 @@ async def run_server(command, directory, url):
             process.kill()
 
 
-def run_nginx(directory, proxy_url, aggregator_address, certificate_file):
+def run_nginx(directory, proxy_url, aggregator_address, certificate_file, ipv6_port=None):
     replacements = {
         "/var/cache/nginx/rookfl": "cache",
         "127.0.0.1:8000": aggregator_address,
+        "listen [::]:443": f"listen [::1]:{ipv6_port}" if ipv6_port else "#",
         "listen 443": f"listen {urlsplit(proxy_url).netloc}",
         "/etc/rookfl/public.pem": certificate_file,
         "/etc/rookfl/public.key": certificate_file,
@@ -43,10 +45,11 @@ def run_nginx(directory, proxy_url, aggregator_address, certificate_file):
     return run_server(command, directory, proxy_url)
 
 
-def run_haproxy(directory, proxy_url, aggregator_address, certificate_file):
+def run_haproxy(directory, proxy_url, aggregator_address, certificate_file, ipv6_port=None):
     replacements = {
         "user haproxy": "",
         "127.0.0.1:8000": aggregator_address,
+        "bind [::]:443": f"bind [::1]:{ipv6_port}" if ipv6_port else "#",
         "bind :443": f"bind {urlsplit(proxy_url).netloc}",
         "/etc/rookfl/public-with-key.pem": certificate_file,
     }

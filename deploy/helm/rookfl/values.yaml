@@ -4,7 +4,7 @@
 image: ""
 imagePullSecrets: []
 clusterDomain: cluster.local
-# Use "::" where pods have IPv6 addresses.
+# Use "::" where pods have IPv6 addresses. The devices' Services then get both address families.
 bindAddress: 0.0.0.0
 # No job may have a lower quorum.
 minQuorum: 1000
@@ -23,7 +23,8 @@ coordinator:
   storageClassName: null
   terminationGracePeriodSeconds: 15
   resources:
-    requests: {cpu: 1, memory: 2Gi}
+    # A coordinator needs 2.9 GiB with a model of 114 MiB.
+    requests: {cpu: 1, memory: 4Gi}
 
 aggregator:
   # Required. Each https URL gets one pod and one Service, since an upload must reach its shard's owner.

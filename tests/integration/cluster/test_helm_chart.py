@@ -5,6 +5,7 @@ import subprocess
 import sys
 from functools import partial
 
+import pytest
 import yaml
 
 from rookfl.cluster.directory import ClusterDirectory
@@ -23,6 +24,20 @@ def test_chart_passes_the_linter():
 def test_one_aggregator_is_refused():
     command = ["helm", "template", *CHART_ARGUMENTS, "--set=aggregator.urls={https://a.test}"]
     assert b"at least 2 URLs" in subprocess.run(command, capture_output=True).stderr
+
+
+@pytest.mark.parametrize("name", ["a" * 41, "keyboard.eu", "1st"])
+def test_release_name_that_kubernetes_would_refuse_is_refused(name):
+    result = subprocess.run(["helm", "template", name, *CHART_ARGUMENTS], capture_output=True)
+    assert b"at most 40 characters" in result.stderr
+
+
+def test_longest_release_name_renders_dual_stack_services():
+    command = ["helm", "template", "a" * 40, *CHART_ARGUMENTS, "--set=bindAddress=::"]
+    items = list(yaml.safe_load_all(subprocess.check_output(command)))
+    assert max(len(item["metadata"]["name"]) for item in items) == 52
+    specs = [item["spec"] for item in items if item.get("spec", {}).get("type") == "LoadBalancer"]
+    assert [spec["ipFamilyPolicy"] for spec in specs] == ["PreferDualStack"] * 3
 
 
 def test_rendered_pods_train_while_a_pod_changes_its_address(tmp_path, pytestconfig):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import ssl
 import subprocess
 import sys
 from urllib.parse import urlsplit
@@ -12,6 +13,7 @@ import pytest
 from rookfl.auth.certificates import CertificateAuthority
 from rookfl.client import HttpTransport
 from rookfl.cluster.local import choose_loopback_address
+from rookfl.http_server.messages import MAX_HEAD_SIZE
 from rookfl.node.sessions import create_session
 from testkit.cdn import DEPLOY_DIRECTORY, copy_shipped_file
 from testkit.deployment import DELTA, Deployment
@@ -139,6 +141,37 @@ async def test_proxy_holds_many_requests_at_once(tmp_path, run_proxy):
             send_request(transport, "GET", f"{url}/v1/", None) for _ in range(HELD_REQUEST_COUNT)
         )
         assert {reply.status for reply in await gather_gradually(requests)} == {204}
+
+
+@pytest.mark.parametrize("run_proxy", [run_nginx, run_haproxy])
+async def test_proxy_forwards_the_largest_head_from_ipv6_and_logs_no_address(
+    tmp_path, run_proxy, capfd
+):
+    async def answer_request(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(EOFError, ConnectionError):
+            if b"/v1/failure" not in await reader.readuntil(b"\r\n\r\n"):
+                writer.write(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
+
+    async def get_status(path):
+        head = f"GET {path} HTTP/1.1\r\nHost: proxy\r\nAuthorization: ".ljust(
+            MAX_HEAD_SIZE - 4, "a"
+        )
+        reader, writer = await asyncio.open_connection("::1", port, ssl=context)
+        with contextlib.closing(writer):
+            writer.write(f"{head}\r\n\r\n".encode())
+            return int((await reader.readline()).split()[1])
+
+    host, authority = choose_loopback_address(), CertificateAuthority.create()
+    context = ssl.create_default_context(cadata=authority.issue_own_certificate())
+    certificate_file, port = tmp_path / "proxy.pem", find_free_port("::1")
+    certificate_file.write_text("".join(authority.issue_certificate("proxy", ["::1"])))
+    async with (
+        await asyncio.start_server(answer_request, host, 8000),
+        run_proxy(tmp_path, f"https://{host}:8443", f"{host}:8000", certificate_file, port),
+    ):
+        assert [await get_status("/v1/"), await get_status("/v1/failure")] == [204, 502]
+    logs = [*capfd.readouterr(), *(path.read_text() for path in tmp_path.rglob("*.log"))]
+    assert "::1" not in "".join(logs)
 
 
 def test_etcd_is_installed_inside_the_cache_directory_of_the_systemd_unit(tmp_path, monkeypatch):

@@ -1,5 +1,9 @@
 {{/* The pod count and the first port of each role. */}}
 {{- define "rookfl.roles" -}}
+{{- /* A StatefulSet's name has at most 52 characters, and a Service's is an RFC 1035 label. */}}
+{{- if not (regexMatch "^[a-z][a-z0-9-]{0,39}$" .Release.Name) }}
+{{- fail (printf "the release name %q must start with a letter, and have no dot and at most 40 characters" .Release.Name) }}
+{{- end }}
 {{- if lt (len .Values.aggregator.urls) 2 }}
 {{- fail "aggregator.urls must list at least 2 URLs" }}
 {{- end }}

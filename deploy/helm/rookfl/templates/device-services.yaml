@@ -7,6 +7,9 @@ metadata:
   annotations: {{ toJson $.Values.aggregator.serviceAnnotations }}
 spec:
   type: {{ $.Values.aggregator.serviceType }}
+  {{- if contains ":" $.Values.bindAddress }}
+  ipFamilyPolicy: PreferDualStack
+  {{- end }}
   # An aggregator that is not ready must still finish its uploads.
   publishNotReadyAddresses: true
   selector:
@@ -25,6 +28,9 @@ metadata:
   annotations: {{ toJson .Values.selector.serviceAnnotations }}
 spec:
   type: {{ .Values.selector.serviceType }}
+  {{- if contains ":" $.Values.bindAddress }}
+  ipFamilyPolicy: PreferDualStack
+  {{- end }}
   selector:
     app.kubernetes.io/name: rookfl
     app.kubernetes.io/instance: {{ .Release.Name }}
