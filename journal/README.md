@@ -113,6 +113,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [dependencies](dependencies.md): What depends on what
 - [disk-space](disk-space.md): Full disks and etcd's space
 - [backup-and-restore](backup-and-restore.md): Backup, restore, and the loss of a majority
+- [object-store](object-store.md): Backups and archives in an object store
 - [restore-numbering](restore-numbering.md): A restore continues at the Unix time
 - [start-up](start-up.md): Start-up after a restart of all nodes
 

@@ -128,8 +128,10 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         if fault != "unavailable":
             connection = http.client.HTTPConnection(self.server.upstream_address)
             with contextlib.closing(connection):
-                # The signature includes the Host header, so that stays.
-                connection.request(self.command, self.path, body, dict(self.headers))
+                # The server refuses a conditional write without reading its body.
+                with contextlib.suppress(ConnectionError):
+                    # The signature includes the Host header, so that stays.
+                    connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()
                 status, headers, content = response.status, response.getheaders(), response.read()
         if fault == "wrong_bytes" and status < 300:
