@@ -27,6 +27,7 @@ shard heads, the nodes and the change log. Four cases needed more:
 - **etcd can omit a compacted revision's deletions.** The key's value lists the deleted keys. Heads that a prefix deletion leaves are never read.
 - **A node of d4def0b** writes no counter, so every transaction scans while one is registered. The log's deletions are written only then. Its copies of job records stay, for a salvage.
 - **A silent watch** is replaced after a read has waited 0.25 s for it. An idle aggregator can then be 0.75 s behind, where polling had 0.25 s.
+  A fixed period's slots therefore count from 0.9 s after a selection's start. With the former 0.3 s, devices that poll got extra invitations at a lag of 0.5 s.
 
 The state-machine tests lose and reorder events, and an integration test does that to a real etcd's.
 

@@ -85,7 +85,8 @@ def check_equal_invitations(
 
 
 def test_slot_before_the_aggregator_knows_the_selection_counts_for_no_device():
-    check_equal_invitations(event_delay_seconds=0.2)
+    # No event of the watch arrives during the scenario.
+    check_equal_invitations(event_delay_seconds=3600)
 
 
 @pytest.mark.parametrize("window_seconds", [1, 5])

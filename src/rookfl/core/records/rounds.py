@@ -15,9 +15,10 @@ from rookfl.system.serialization.unknown_fields import ExtensibleRecord
 _QUORUM_MARGIN = 6.0
 _COHORT_SHRINK_FACTOR = 0.95
 _GROWTH_WINDOW_COUNT = 4
-# Aggregators learn of a selection within this time: one poll of etcd and two transactions. Until
-# then they reject every device, and only one that ignores its retry window would return.
-_ANNOUNCEMENT_SECONDS = 0.3
+# Aggregators learn of a selection within this time even if their watch loses the event: a heartbeat
+# interval, the watch's timeout and three transactions. Until then they reject every device, and
+# only one that ignores its retry window would return.
+_ANNOUNCEMENT_SECONDS = 0.9
 # A device's latency does not depend on the window, so the arrival allowance has a minimum.
 _MIN_ALLOWANCE_SECONDS = 2.0
 _ALLOWANCE_WINDOW_FRACTION = 0.2
