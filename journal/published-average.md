@@ -67,7 +67,7 @@ The draft widened its grids by 0.4 per unit and had a constant damping.
 
 On those three synthetic seeds the setting takes 174 s and 277 GB instead of 194 s and 306 GB.
 
-After 180 rounds with the setting, eight generated cases (seven of seed 6173, and `tiers-0-lstm` of 8821) ended between 0.25 below and 0.10 above [format 6's table](format-6-generality.tsv), whose budgets were longer.
+After 180 rounds with the setting, nine generated cases (eight of seed 6173, and `tiers-0-lstm` of 8821) ended between 0.25 below and 0.10 above [format 6's table](format-6-generality.tsv), whose budgets were longer.
 The worst, `slow-text-3-bilinear`, is 0.54 below d4def0b; no paired run separated the setting from the budgets.
 
 ## Why it is off
