@@ -17,7 +17,9 @@ LEASE_SECONDS = 75.0
 
 _RENEWALS_PER_LEASE = 8
 _POLLS_PER_LEASE = 100
-_RELEASED_CONTENT = b"released"
+# S3 refuses a conditional write with 409 while another is in progress.
+_MAX_REFUSAL_COUNT = 10
+_RELEASED_PREFIX = b"released"
 
 
 class ObjectLock:
@@ -51,41 +53,44 @@ class ObjectLock:
             thread.join()
             # A lease that is not released expires.
             with contextlib.suppress(ObjectStoreError):
-                self._write_as_owner(_RELEASED_CONTENT)
+                self._write_as_owner(_RELEASED_PREFIX)
 
     def renew_lease(self) -> None:
         """Raises `ObjectStoreError` if another process has had the lease since its acquisition."""
-        self._write_as_owner(self._create_content())
+        self._write_as_owner(self._owner_id)
 
     def _acquire_lease(self) -> None:
-        previous, expiry_time = None, 0.0
-        while True:
-            stored = self._store.read_object(self._key)
-            is_held = stored is not None and stored.content != _RELEASED_CONTENT
-            if is_held and stored != previous:
-                if previous is None:
-                    logger.warning(
-                        "waiting for %s/%s, which expires %g s after its owner has stopped",
-                        *(self._store.url, self._key, LEASE_SECONDS),
-                    )
-                previous, expiry_time = stored, time.monotonic() + LEASE_SECONDS
-            is_available = not is_held or time.monotonic() >= expiry_time
-            etag = stored.etag if stored else None
-            if is_available and self._store.replace_object(self._key, self._create_content(), etag):
-                return
+        previous_etag, expiry_time, refusal_count, has_waited = None, 0.0, 0, False
+        while refusal_count < _MAX_REFUSAL_COUNT:
+            content, etag = self._store.read_object(self._key) or (_RELEASED_PREFIX, None)
+            if etag != previous_etag:
+                previous_etag, refusal_count = etag, 0
+                expiry_time = time.monotonic() + LEASE_SECONDS
+            if content.startswith(_RELEASED_PREFIX) or time.monotonic() >= expiry_time:
+                if self._replace_content(self._owner_id, etag):
+                    return
+                refusal_count += 1
+            elif not has_waited:
+                has_waited = True
+                message = "waiting for %s/%s, which expires %g s after its owner has stopped"
+                logger.warning(message, self._store.url, self._key, LEASE_SECONDS)
             time.sleep(LEASE_SECONDS / _POLLS_PER_LEASE)
+        raise ObjectStoreError(
+            f"object store {self._store.url}: it refuses conditional writes of {self._key}, "
+            "although the object is unchanged"
+        )
 
-    def _create_content(self) -> bytes:
+    def _replace_content(self, prefix: bytes, etag: str | None) -> bool:
         """Each content is unique, because an ETag may be a hash of it."""
-        return self._owner_id + secrets.token_hex(8).encode()
+        return self._store.replace_object(self._key, prefix + secrets.token_hex(8).encode(), etag)
 
-    def _write_as_owner(self, content: bytes) -> None:
+    def _write_as_owner(self, prefix: bytes) -> None:
         with self._mutex:
             stored = self._store.read_object(self._key)
             if not (
                 stored
                 and stored.content.startswith(self._owner_id)
-                and self._store.replace_object(self._key, content, stored.etag)
+                and self._replace_content(prefix, stored.etag)
             ):
                 raise ObjectStoreError(
                     f"object store {self._store.url}: {self._key} has been taken by another "

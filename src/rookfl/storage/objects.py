@@ -16,8 +16,10 @@ from rookfl.system.errors import ObjectStoreError
 if TYPE_CHECKING:
     from obstore import ObjectMeta, PutMode
 
-# Of one attempt of a request for up to `PART_SIZE` bytes. No retry starts after this time either.
+# Of one attempt of a request for up to `PART_SIZE` bytes.
 TIMEOUT_SECONDS = 30.0
+# No retry starts later than this after the first attempt.
+RETRY_SECONDS = 30.0
 # S3's minimum for every part of a multipart upload but the last.
 PART_SIZE = 5 * 2**20
 
@@ -128,7 +130,7 @@ class ObjectStore:
                 # These options replace all that obstore would read from the environment.
                 "allow_http": os.environ.get("AWS_ALLOW_HTTP") == "true",
             },
-            retry_config={"retry_timeout": timedelta(seconds=TIMEOUT_SECONDS)},
+            retry_config={"retry_timeout": timedelta(seconds=RETRY_SECONDS)},
         )
 
     @contextlib.contextmanager

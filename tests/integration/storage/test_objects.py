@@ -31,7 +31,7 @@ def test_interrupted_multipart_upload_leaves_the_earlier_object(s3_url, s3_proxy
     store, content = ObjectStore(s3_url), random.Random(0).randbytes(2 * PART_SIZE + 1)
     store.write_object("model", content)
     s3_proxy.select_fault = lambda method, path: "partNumber=2" in path and "unavailable"
-    monkeypatch.setattr(objects, "TIMEOUT_SECONDS", 2)
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
     with pytest.raises(ObjectStoreError, match="cannot write model"):
         ObjectStore(s3_url).write_object("model", bytes(len(content)))
     assert store.read_object("model").content == content
@@ -51,14 +51,15 @@ def test_conditional_write_succeeds_once_and_survives_a_lost_response(s3_url, s3
 
 @pytest.mark.parametrize(("fault", "cause"), [("unavailable", "503"), ("stall", "TimedOut")])
 def test_failure_names_the_store(s3_url, s3_proxy, monkeypatch, fault, cause):
-    monkeypatch.setattr(objects, "TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(objects, "TIMEOUT_SECONDS", 0.5 if fault == "stall" else 30)
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
     s3_proxy.select_fault = lambda method, path: fault
     with pytest.raises(ObjectStoreError, match=f"object store {s3_url}: cannot read a: .*{cause}"):
         ObjectStore(s3_url).read_object("a")
 
 
 def test_stopped_server_is_named(s3_url, s3_proxy, monkeypatch):
-    monkeypatch.setattr(objects, "TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
     s3_proxy.shutdown()
     s3_proxy.server_close()
     with pytest.raises(ObjectStoreError, match=f"{s3_url}.*{s3_proxy.address}.*refused"):
@@ -85,6 +86,14 @@ def test_lock_excludes_other_owners(s3_url, monkeypatch):
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(increment_counter, range(12)))
     assert store.read_object("counter").content == b"12"
+
+
+def test_lock_is_not_awaited_if_every_conditional_write_fails(s3_url, monkeypatch):
+    monkeypatch.setattr(object_lock, "LEASE_SECONDS", 1)
+    monkeypatch.setattr(ObjectStore, "replace_object", lambda *arguments: False)
+    lock = ObjectLock(ObjectStore(s3_url), "lock")
+    with pytest.raises(ObjectStoreError, match="refuses conditional writes"), lock.hold_lease():
+        pass
 
 
 def test_lease_expires_only_without_renewals(s3_url, monkeypatch):

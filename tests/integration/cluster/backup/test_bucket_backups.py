@@ -77,7 +77,7 @@ async def test_backup_that_is_interrupted_at_any_write_leaves_the_earlier_one(
 
         s3_proxy.select_fault = fail_second_write
         with monkeypatch.context() as patch:
-            patch.setattr(objects, "TIMEOUT_SECONDS", 1.5)
+            patch.setattr(objects, "RETRY_SECONDS", 0)
             try:
                 await back_up_job(job.operator, job.job_id, s3_url)
             except ObjectStoreError:
@@ -118,7 +118,7 @@ async def test_restore_omits_nothing_because_of_the_store(
     await delete_job(job)
     s3_proxy.select_fault = lambda method, path: digest in path and "unavailable"
     with monkeypatch.context() as patch, pytest.raises(ObjectStoreError, match=digest):
-        patch.setattr(objects, "TIMEOUT_SECONDS", 1.5)
+        patch.setattr(objects, "RETRY_SECONDS", 0)
         await restore_job(job.operator, job.job_id, s3_url)
 
     faults = itertools.cycle(["wrong_bytes", None])
