@@ -64,7 +64,9 @@ A silent dropout and a slow device look alike, and a round that is abandoned whi
 - An assigned device holds a lease until 3 times the round's age at its planned upload, its last request or its last byte. Without a plan it lasts until the deadline.
 - The three clients send a status request at 2, 4, 8… times their budget. A punctual device sends none.
 - A round is closed, and so abandoned, once its updates and leases together are below the quorum. A few stragglers therefore cannot hold a hopeless round.
-- It waits at least 3 times its planned close, and 3 times the age at which any recent round had its quorum, late reports included. An app of d4def0b that is silent and over 3 times late thus costs attempts only until its first late reports arrive.
+- It waits at least 3 times its planned close, and 3 times the age at which any recent round had its quorum, late reports included.
+- Only a device that declares `renews_lease` can lose its lease. At first every device with a plan could, but an app of d4def0b sends no status request: one that worked for 55 s of a deadline of 60 s lost its round at 14 s.
+  A fleet of such apps waits for the deadline as before. Simulated phones declare it and send no status request, so they cannot show that a late one is counted.
 - After a failover the leases are incomplete, and the round waits for its deadline as before.
 
 The first design doubled the wait after each abandoned attempt instead. When a fleet left, three hopeless rounds then took 100 s.

@@ -125,6 +125,7 @@ export class DeviceClient {
     if (secureDevice) this.#profile.encodings = [...encodings, "masked", "masked_exact"];
     this.#secureDevice = secureDevice;
     this.#profile.can_prefetch = profile.canPrefetch ?? true;
+    this.#profile.renews_lease = true;
     this.#profile.other_job_ids = profile.otherJobIds ?? [];
     this.#appVersion = profile.appVersion ?? "";
     this.#prefetcher = new Prefetcher(this.#transport);

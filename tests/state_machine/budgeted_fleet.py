@@ -49,7 +49,9 @@ class PacedBody:
 class Fleet:
     """A device's index is its rank among its round's assignments. The last ones stay silent."""
 
-    def __init__(self, environment, can_prefetch=True, device_count=3 * COHORT_SIZE):
+    def __init__(
+        self, environment, can_prefetch=True, device_count=3 * COHORT_SIZE, renews_lease=True
+    ):
         self.environment = environment
         self.assignments = defaultdict(list)
         self.silent_devices = defaultdict(list)
@@ -59,7 +61,7 @@ class Fleet:
         self.sends_status_requests = False
         # None is a random aggregator for each check-in.
         self.choose_url = lambda index: None
-        request = CheckIn(can_prefetch=can_prefetch)
+        request = CheckIn(can_prefetch=can_prefetch, renews_lease=renews_lease)
         self._tasks = [
             asyncio.create_task(self._run_device(str(index), request))
             for index in range(device_count)
@@ -113,8 +115,8 @@ class Fleet:
                 digest = reply.prefetch.digest
                 request = structs.replace(request, ready=REPORT, prefetched_digest=digest)
             elif isinstance(reply, Assignment):
-                request = CheckIn(
-                    can_prefetch=request.can_prefetch, completed_round_id=reply.round_id
+                request = structs.replace(
+                    request, completed_round_id=reply.round_id, ready=None, prefetched_digest=None
                 )
                 self.assignments[reply.round_id].append(reply)
                 index = len(self.assignments[reply.round_id]) - 1

@@ -37,7 +37,7 @@ def test_missed_quorum_costs_three_budgets():
     run_fleet(check_fleet)
 
 
-@pytest.mark.parametrize("evidence", ["status requests", "slow upload", "no plan"])
+@pytest.mark.parametrize("evidence", ["status requests", "slow upload", "no plan", "no renewal"])
 def test_round_without_its_quorum_waits_for_a_device_that_is_still_working(evidence):
     async def check_fleet(fleet):
         fleet.get_finisher_count = lambda round_id: QUORUM
@@ -51,7 +51,9 @@ def test_round_without_its_quorum_waits_for_a_device_that_is_still_working(evide
         assert [round_.phase for round_ in rounds] == [Phase.PUBLISHED] * 2
         assert min(list_open_seconds(rounds)) > 54
 
-    run_fleet(check_fleet, can_prefetch=evidence != "no plan")
+    run_fleet(
+        check_fleet, can_prefetch=evidence != "no plan", renews_lease=evidence != "no renewal"
+    )
 
 
 def test_silent_late_devices_are_counted_after_one_abandoned_attempt():

@@ -95,9 +95,7 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
     await open_round(job, await invite_cohort(job, "first"))
     second = await invite_cohort(job, "second")
     # The first round's duration predicts how much time the third cohort has.
-    for _ in range(2):
-        await asyncio.sleep(3)
-        await asyncio.gather(*(phone.get_status() for phone in job.devices))
+    await asyncio.sleep(6)
     values = await publish_step(job, 1)
     await open_round(job, second)
     third = await invite_cohort(job, "third")

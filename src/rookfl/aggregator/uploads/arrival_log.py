@@ -98,7 +98,7 @@ class ArrivalLog:
         view.events.job_listeners.append(self._track_rounds)
 
     def record_assignment(self, ticket: Ticket, work_seconds: float) -> None:
-        """`work_seconds` is the result of `RoundBudget.estimate_seconds`."""
+        """`work_seconds` is infinite if the device has no plan, or does not renew its lease."""
         if (log := self._find_log(ticket)) is None:
             return
         seconds = max(work_seconds, log.arrivals.budget.min_close_seconds)

@@ -26,7 +26,7 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
         """Wait for an assignment and complete it. `other_jobs` has functions by further job ID."""
         self.other_jobs.set_functions(other_jobs or {})
         assignment = await self.wait_for_assignment(
-            can_evaluate=True, can_prefetch=self._can_prefetch, train=train
+            can_evaluate=True, can_prefetch=self._can_prefetch, train=train, renews_lease=True
         )
         return await self.complete_assignment(assignment, train)
 

@@ -1,7 +1,7 @@
 """When a round that lacks its quorum stops waiting (journal/closing-from-arrivals.md).
 
 Every assigned device holds a lease, during which it is taken to be working. A request or a byte
-from the device extends it. The lease of a device without a plan lasts until the deadline.
+from the device extends it. Without a plan or `CheckIn.renews_lease`, it lasts until the deadline.
 """
 
 import math
