@@ -40,3 +40,20 @@ function but the interpreter's loop has over 2.3%. The check-in itself is an eig
 
 Long bodies are near their floor. By the samples of a busy machine, a download costs 0.75 ms per MB and an upload 1.3, against 0.4 to
 0.5 on idle blocking sockets. The rest needs kernel TLS, which the test kernel lacks.
+
+## A selector under overload
+
+A selector refused connections only once 2,048 waited for a handshake. One that lacks CPU time accepts too slowly for that, so the kernel
+dropped the excess, and its phones retried after seconds instead of minutes. It now also refuses whatever exceeds 256 in its accept queue.
+With 1,400 first contacts a second on a shared core, 30 a second timed out instead of 704, and 755 were answered instead of 635.
+
+`benchmarks.first_contacts --selector-count 8 --seconds 15` at c546ce27, one run each on an idle 32-core machine, with 9 cores for the cluster:
+
+| Offered per second | Answered | Refused | Timed out | CPU ms per answer | Valid |
+|---|---|---|---|---|---|
+| 12,000 | 6,956 | 5,029 | 15 | 1.21 | Yes |
+| 33,000 | 10,298 | 7,782 | 14,920 | 1.25 | No: the load was saturated, so it sent for longer than the 15 s by which the counts are divided |
+
+**33,000 a second were not shown.** At 1,500 per selector they need 22 selectors. Refusals are limited by descriptors: each is held for 2.5
+to 3.5 s, in a tenth of the limit, which was 20,000. A handshake on blocking sockets cost 0.65 ms on that machine. Running all of a
+selector's handshakes on its loop would save the thread switches, and was not tried.

@@ -56,7 +56,7 @@ A body that exceeds the initial receive window still waits for the server, so th
 The errors' distribution was not measured again. With saturated aggregators, rounds stayed open for 5.7
 to 8.0 s.
 
-## Cheaper than the servers
+## The attempt to cost less than the servers
 
 With held responses and slots the servers were to cost 36 CPU seconds per round, and the simulator cost more than the aggregators of
 d4def0b. The measurements below are of `benchmarks.production` with 600 invited on four cores of a machine at a load of 60 to 100.
@@ -83,6 +83,24 @@ The first and the last row, less the generators, took the simulator from 1.04 to
 
 A quarter of what remains is the handshake, an eighth is records, and the rest is flat. **A phone's exchange still costs about twice what it
 costs the HTTP server,** because it wakes three times per request and verifies two signatures per handshake.
+
+### At full size: not met
+
+One run of `production --no-slow-node --rounds 5 --scenario ramp_up_seconds=130` at c546ce27 had stored slots, 4 selectors, an idle 32-core
+machine and a sampling profiler. It was invalid, since the 16 processes were saturated. The steered period had also stayed too short during the arrival.
+
+| Per round | Connections | Servers, CPU s | Simulator |
+|---|---|---|---|
+| During the arrival | 100,000 | 186 | 249 |
+| The mean of five afterwards | 27,000 | 101 | 115 |
+| The cheapest of those | 15,800 | 63 | 65 |
+
+Wrong guess: the small runs, in which the simulator cost half as much as the servers. There the servers' fixed costs hid the cost per phone.
+
+Opening connections was 34% of the simulator's samples, reading records 9% and writing them 6%. No other function had over 3%. Half of the
+processes slept for 8 ms whenever they were idle, and used 5% less. At 1.5 connections per invitation the cheapest round would cost about
+50 s, by calculation. **So the SDK in Python will not reach 36 s.** That needs a compiled load generator, which the test vectors and the
+conformance kit can check now that the protocol is settled. Its handshakes and records alone would cost about 20 s.
 
 ### 1,000 processes
 
