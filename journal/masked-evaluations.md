@@ -47,3 +47,18 @@ devices that are worse and much worse. The verdict is the plain guard's code. A 
 alert stands until the check ends. A private job has no means. It gets periodic checks if it sets `regression_guard = "pause"`.
 
 Slow harm that raises no mean is therefore not found in a secure job without privacy.
+
+### A check stalled the training
+
+The fault test (seed 4710) failed P18 after a rollback: the leader counted "0 eligible devices" for 17 s while all 84 phones were held. The first guesses were used slots
+and the selection's purpose, since the rollback had re-created the pool. The job's status showed the cause: the selection was that of a check, and none of the phones can evaluate.
+It waited `selection_timeout_seconds`, longer after a failover, and the rollback had reset the guard but left the evaluation in the queue. A fleet of installed apps would lose that time at every rise.
+
+| Option, compared by reasoning | Verdict |
+|---|---|
+| Fail the check once a quorum of other devices waits | A fleet in which half of the apps can evaluate would lose most checks. |
+| Queue a check only if the fleet sample has evaluators | Every wrong estimate would still stall the job. |
+| **Scale the timeout by the evaluators' share of the quorum** | Chosen. It expires when their rate of arrival would miss the quorum. Without any, the wait is one node timeout. |
+
+An evaluation whose check was reset now fails at its next selection, whatever reset it. An operator's evaluation keeps the whole timeout.
+Evaluators that reach the quorum but fill no cohort still delay training by that timeout. The tests are in `tests/state_machine/test_masked_checks.py`.

@@ -5,6 +5,7 @@ from msgspec import structs
 from rookfl.core.devices.selection import Cohort
 from rookfl.core.quality.groups import decode_dimensions
 from rookfl.core.records.quality import JOB_DIMENSION, EvaluatedModel, FleetEvaluation
+from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.state.evaluations import format_evaluation_key
@@ -63,7 +64,9 @@ def list_cancellations(before: Job, after: Job, unix_time: float) -> dict[str, F
 
 def find_evaluation_failure(snapshot: Snapshot, job: Job) -> str | None:
     """Return why the first pending evaluation gets no further round."""
-    evaluation = job.pending_evaluations[0]
+    evaluation, check = job.pending_evaluations[0], get_guard_state(job).check
+    if evaluation.is_check and not (check and check.evaluation_id == evaluation.evaluation_id):
+        return "the regression guard has cancelled its check"
     for model in evaluation.models:
         source = snapshot.jobs.get(model.job_id)
         if source is None or not source.retained.has_model(model.version):

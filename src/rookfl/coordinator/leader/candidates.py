@@ -177,4 +177,9 @@ class CandidateCollector:
             f"{evaluator_count} of {count} waiting devices have an app that can evaluate; "
             f"the quorum is {config.quorum}"
         )
-        return reason, config.selection_timeout_seconds
+        seconds = config.selection_timeout_seconds
+        if job.next_evaluation and job.next_evaluation.is_check:
+            # No operator has asked for this wait, so it lasts only while the evaluators arrive at
+            # a rate that reaches the quorum in time. The minimum outlasts an outdated count.
+            seconds = max(seconds * evaluator_count / config.quorum, self._view.timeout_seconds)
+        return reason, seconds
