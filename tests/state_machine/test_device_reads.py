@@ -1,7 +1,12 @@
-"""How many etcd transactions a stream of devices causes."""
+"""How many etcd transactions a stream of devices causes, and what a read sees."""
 
 import asyncio
 
+import pytest
+
+from rookfl.protocol.errors import UnavailableError
+from tests.state_machine.devices import JOB_ID
+from tests.state_machine.environment import ETCD
 from tests.state_machine.scenarios import run_scenario
 
 
@@ -27,5 +32,23 @@ def test_stream_of_deferrable_reads_shares_the_heartbeats():
 
         delays = await asyncio.gather(measure_read(view, True), measure_read(view, False))
         assert max(delays) < view.poll_seconds / 2
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("event_delay_seconds", [0.1, 3600])
+def test_node_with_a_delayed_watch_serves_the_latest_version_or_refuses(event_delay_seconds):
+    async def check_cluster(environment):
+        host = environment.get_hosts("aggregator")[0]
+        commands = environment.get_hosts("coordinator")[0].service.commands
+        environment.event_delays[host.name] = event_delay_seconds
+        for version in range(1, 6):
+            await commands.roll_back(JOB_ID, str(version), 0)
+            assert (await host.service.models.read_latest_version(JOB_ID, 0)).version == version
+
+        environment.blocked_links.add((host.name, ETCD))
+        await commands.roll_back(JOB_ID, "partitioned", 0)
+        with pytest.raises(UnavailableError):
+            await host.service.models.read_latest_version(JOB_ID, 0)
 
     run_scenario(check_cluster)

@@ -8,9 +8,10 @@ import pytest
 from rookfl.core.placement import job_leaders
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.storage.state import records
+from rookfl.storage.state.job_records import load_job
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS, decode_snapshot
-from tests.state_machine.portfolio import run_portfolio
+from tests.state_machine.portfolio import ROUND_TRIP_SECONDS, run_portfolio
 from tests.state_machine.schedule import CONFIG, PACED_CONFIG, run_schedule
 
 JOB_COUNT = 5
@@ -63,6 +64,36 @@ def test_leader_without_its_peers_loses_its_job_and_cannot_write():
 
         await host.view.commit(old_fence, {"written": True})
         assert "written" not in portfolio.values
+
+    run_portfolio(JOB_COUNT, check_cluster)
+
+
+def test_successor_publishes_a_sealed_round_and_its_paused_leader_changes_nothing():
+    async def check_cluster(portfolio):
+        job_id, host = await wait_for_spread(portfolio)
+        is_sealed = asyncio.Event()
+
+        def pause_at_seal(before, after):
+            active = load_job(after, job_id).active_round
+            if active and active.phase == "sealed" and not is_sealed.is_set():
+                # The leader learns of the seal, and starts to publish.
+                asyncio.get_running_loop().call_later(ROUND_TRIP_SECONDS, host.process.pause)
+                is_sealed.set()
+
+        portfolio.write_listeners.append(pause_at_seal)
+        await is_sealed.wait()
+        sealed = load_job(portfolio.values, job_id)
+        await asyncio.sleep(1)
+        assert load_job(portfolio.values, job_id).latest == sealed.latest
+        await wait_for_versions(portfolio, 2, 2 * VERSION_SECONDS + 15)
+        prefix = records.format_version_prefix(job_id)
+        versions = {key: value for key, value in portfolio.values.items() if key.startswith(prefix)}
+        recent = load_job(portfolio.values, job_id).recent_versions
+        assert sealed.active_round.round_id in [record.round_id for record in recent]
+
+        host.process.resume()
+        await wait_for_versions(portfolio, 2, 3 * VERSION_SECONDS)
+        assert versions.items() <= portfolio.values.items()
 
     run_portfolio(JOB_COUNT, check_cluster)
 

@@ -70,3 +70,17 @@ async def test_stalled_commit_delays_no_other_and_its_error_reaches_only_its_cal
     is_released.set()
     with pytest.raises(UnavailableError):
         await slow
+
+
+async def test_unknown_outcome_of_a_batch_reaches_every_caller():
+    sent_keys = []
+
+    async def run_transaction(writes):
+        sent_keys.append(sorted(writes.puts))
+        raise UnavailableError("timeout")
+
+    queue = CommitQueue(run_transaction)
+    commits = (queue.commit_writes(Transaction((), puts={key: b""})) for key in KEYS)
+    results = await asyncio.gather(*commits, return_exceptions=True)
+    assert sent_keys == [KEYS]
+    assert {type(result) for result in results} == {UnavailableError}
