@@ -8,6 +8,7 @@ from collections import Counter
 from msgspec import structs
 
 from rookfl.aggregator.checkin.holds import wait_for_news
+from rookfl.coordinator.leader.selection import CohortSelector
 from rookfl.core.devices.readiness import ReadyReport
 from rookfl.core.devices.slots import Pacing
 from rookfl.core.rounds.steering import PeriodController
@@ -126,3 +127,27 @@ def test_remaining_members_of_departed_cohorts_form_the_next_cohort(monkeypatch)
         assert later.ended_rounds[-1].update_count == min(len(kept_ids), COHORT_SIZE)
 
     run_fleet(check_fleet)
+
+
+def test_held_candidate_whose_slot_was_used_elsewhere_counts_from_its_next_slot(monkeypatch):
+    async def check_cluster(environment):
+        await create_job(environment, JOB_ID, CONFIG)
+        await asyncio.sleep(1)
+        fleet = HeldFleet(environment)
+        fleet.add_devices(COHORT_SIZE)
+        await fleet.wait_until(lambda job: job.pacing.period_seconds == period_seconds)
+        async with asyncio.timeout(2 * period_seconds + CONFIG.selection_timeout_seconds):
+            await fleet.wait_until(lambda job: job.live_rounds)
+        assert len(dropped_tags) >= COHORT_SIZE
+
+    def remove_first_slots(selector, selecting, candidates):
+        for pseudonym, candidate in candidates.items():
+            dropped_tags.setdefault(pseudonym, candidate.slot_tag)
+        selector.used_slots.add_tags(dropped_tags.values(), 0)
+        return remove_used_slots(selector, selecting, candidates)
+
+    period_seconds, dropped_tags = 20, {}
+    remove_used_slots = CohortSelector._remove_used_slots
+    monkeypatch.setattr(CohortSelector, "_remove_used_slots", remove_first_slots)
+    monkeypatch.setattr(PeriodController, "update_pacing", lambda *_: Pacing(period_seconds))
+    run_scenario(check_cluster)
