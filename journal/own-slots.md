@@ -82,6 +82,7 @@ The leader therefore saw no excess, and the period stayed under 10 s for 35 to 1
 | No decrease while a node is overloaded or silent | Its slots are missing from the count. |
 | The period is at least the idle devices divided by the demand | The fleet sample counts distinct devices of the last 75 s, so that count grows even if each device gets through only once. |
 
+A silent node counts for 60 s. Without that limit, a selector whose peer port was blocked, and which no health check sets aside, kept every period from falling.
 The second change was made after those runs. It has unit tests, but no run at full size.
 
 ## Calling phones back

@@ -6,6 +6,7 @@ import itertools
 import pytest
 from msgspec import structs
 
+from rookfl.coordinator.leader import steering
 from rookfl.core.devices.slots import MIN_PERIOD_SECONDS, Pacing
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.rounds.steering import PeriodController
@@ -96,6 +97,28 @@ def test_paused_job_lengthens_its_period_and_restarts_within_a_minute():
         await fleet.run_command("set_state", "running")
         async with asyncio.timeout(60):
             await fleet.wait_for_version(job.latest.version + 1)
+
+    run_fleet(check_fleet)
+
+
+def test_period_falls_although_a_live_node_never_answers_the_leader(monkeypatch):
+    """No health check sets a selector aside, so one whose peer port is blocked stays live."""
+    call_aggregators = steering.call_aggregators
+
+    async def drop_one_reply(*arguments):
+        replies = await call_aggregators(*arguments)
+        return {key: item for key, item in replies.items() if get_node_name(key) != "aggregator-0"}
+
+    async def check_fleet(fleet):
+        fleet.add_group("polite", 60)
+        await fleet.wait_for_version(5)
+        await fleet.run_command("set_state", "paused")
+        await asyncio.sleep(150)
+        monkeypatch.setattr(steering, "call_aggregators", drop_one_reply)
+        period_seconds = fleet.job.pacing.period_seconds
+        await fleet.run_command("set_state", "running")
+        async with asyncio.timeout(120):
+            await fleet.wait_until(lambda job: job.pacing.period_seconds < period_seconds / 2)
 
     run_fleet(check_fleet)
 

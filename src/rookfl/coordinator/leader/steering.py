@@ -35,6 +35,8 @@ _SLOTS_DECODER = msgspec.msgpack.Decoder(dict[str, SlotReport])
 # Below this load no node is overloaded, and the slots alone show the supply.
 _MIN_SAMPLED_SLOTS_PER_SECOND = 100
 _IDLE_DECAY = 0.9
+# A live node that is silent for longer is unreachable, not overloaded, and delays no decrease.
+_SILENCE_SECONDS = 60.0
 _RECENCY_DECODER = msgspec.msgpack.Decoder(dict[float, bool])
 _RANKS_DECODER = msgspec.msgpack.Decoder(list[float])
 
@@ -55,6 +57,8 @@ class PaceSteering:
         self._states: dict[str, tuple[PeriodController, SlotSet]] = {}
         # By job ID: when its idle devices were last counted.
         self._sample_times: dict[str, float] = {}
+        # By the instance of a live node: since when it has not answered.
+        self._silence_times: dict[str, float] = {}
 
     def discard_job(self, job_id: str) -> None:
         self._sample_times.pop(job_id, None)
@@ -73,10 +77,10 @@ class PaceSteering:
         if not job_ids:
             return
         replies = await call_aggregators(self._view, self._transport, TakeSlots(job_ids))
-        snapshot = self._view.snapshot
-        is_complete = (
-            replies.keys() >= snapshot.live_check_in_nodes.keys() - snapshot.set_aside_instances
-        )
+        snapshot, now = self._view.snapshot, self._view.clock.get_time()
+        silent = snapshot.live_check_in_nodes.keys() - snapshot.set_aside_instances - replies.keys()
+        self._silence_times = {key: self._silence_times.get(key, now) for key in silent}
+        is_complete = now > max(self._silence_times.values(), default=-math.inf) + _SILENCE_SECONDS
         reports = defaultdict[str, list[SlotReport]](list)
         for reply in replies.values():
             for job_id, report in _SLOTS_DECODER.decode(reply).items():
