@@ -63,6 +63,8 @@ A silent dropout and a slow device look alike, and a round that is abandoned whi
 
 - An assigned device holds a lease until 3 times the round's age at its planned upload, its last request or its last byte. Without a plan it lasts until the deadline.
 - The three clients send a status request at 2, 4, 8… times their budget. A punctual device sends none.
+- A member that is still prefetching at the opening keeps [its prefetch's lease](#departures). At first it had none, so a round whose quorum needed 40 s prefetches was abandoned after 3 budgets.
+  Such members never get a ticket, so no late report would have taught later rounds to wait.
 - A round is closed, and so abandoned, once its updates and leases together are below the quorum. A few stragglers therefore cannot hold a hopeless round.
 - It waits at least 3 times its planned close, and 3 times the age at which any recent round had its quorum, late reports included.
 - Only a device that declares `renews_lease` can lose its lease. At first every device with a plan could, but an app of d4def0b sends no status request: one that worked for 55 s of a deadline of 60 s lost its round at 14 s.
@@ -82,7 +84,9 @@ A member that is prefetching has a lease of 3 times its reported time. Nothing i
 A replacement is exempt until a round has opened. Otherwise a fleet with a lastingly low completion rate would never have the failed attempt that enlarges its cohort.
 The earlier rule remains for the cases that this one leaves out.
 
-Such a cancellation is also evidence about the open round. If that has under 90% of its quorum, it ends when it would have closed with one, without waiting for leases.
+Such a cancellation is also evidence about the open round. If that has under 90% of its quorum, it ends when it would have closed with one, without waiting for its silent devices.
+At first it ignored every lease, and abandoned a round whose devices were in the middle of their uploads. A device that has sent a request, or cannot renew its lease, now counts toward the 90%.
+One that is late but not yet at its first status request still loses such a round.
 
 **The evidence can be missing.** In two runs of `benchmarks.storm` with 600 invited on four saturated cores, the next version came 53 s after the departure. In the one that was examined, no later cohort had been invited yet,
 so the open round, with 122 updates, waited for three budgets of 12 s and more. The next cohort was ready by then. A full-size job has a budget of 4 to 7 s and up to three invited cohorts, and was not measured.

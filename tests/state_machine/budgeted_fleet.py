@@ -56,6 +56,8 @@ class Fleet:
         self.assignments = defaultdict(list)
         self.silent_devices = defaultdict(list)
         self.get_work_seconds = lambda round_id, index: WORK_SECONDS
+        # By the device's ID. It reports the speed that this time implies.
+        self.get_prefetch_seconds = lambda device_id: 0
         self.create_body = lambda index: PacedBody(0.01)
         self.get_finisher_count = lambda round_id: FINISHER_COUNT
         self.sends_status_requests = False
@@ -113,6 +115,12 @@ class Fleet:
                 reply = await self._call(url, partial(self._check_in, device_id, request))
             if isinstance(reply, Invitation) and reply.prefetch:
                 digest = reply.prefetch.digest
+                if seconds := self.get_prefetch_seconds(device_id):
+                    report = ReadyReport(reply.prefetch.size / seconds)
+                    early_request = structs.replace(request, ready=report)
+                    with contextlib.suppress(RetryableError):
+                        await self._call(url, partial(self._check_in, device_id, early_request))
+                    await asyncio.sleep(seconds)
                 request = structs.replace(request, ready=REPORT, prefetched_digest=digest)
             elif isinstance(reply, Assignment):
                 request = structs.replace(

@@ -56,6 +56,17 @@ def test_round_without_its_quorum_waits_for_a_device_that_is_still_working(evide
     )
 
 
+def test_round_without_its_quorum_waits_for_members_that_are_still_prefetching():
+    async def check_fleet(fleet):
+        fleet.get_prefetch_seconds = lambda device_id: 40 * (int(device_id) % 4 > 0)
+        first, *_ = await fleet.wait_for_rounds(1)
+
+        assert first.phase is Phase.PUBLISHED
+        assert list_open_seconds([first])[0] > 3 * BUDGET_SECONDS
+
+    run_fleet(check_fleet)
+
+
 def test_silent_late_devices_are_counted_after_one_abandoned_attempt():
     async def check_fleet(fleet):
         fleet.get_work_seconds = lambda round_id, index: 20
@@ -171,3 +182,36 @@ def test_cohorts_that_have_left_are_replaced_while_a_round_is_open(monkeypatch, 
 
     monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 20)
     run_fleet(check_fleet, device_count=device_count)
+
+
+@pytest.mark.parametrize("evidence", ["status requests", "slow upload", "no renewal"])
+def test_departure_of_later_cohorts_keeps_the_leases_of_devices_that_are_working(
+    monkeypatch, evidence
+):
+    device_count = 10 * COHORT_SIZE
+
+    async def check_fleet(fleet):
+        hosts = fleet.environment.get_hosts("aggregator")
+        fleet.choose_url = lambda index: hosts[index % len(hosts)].name
+        fleet.sends_status_requests = evidence == "status requests"
+        await fleet.wait_until(lambda job: job.active_round and job.active_round.round_id == 4)
+        await asyncio.sleep(WORK_SECONDS + 1)
+        if evidence == "slow upload":
+            fleet.create_body = lambda index: PacedBody(0.01 if index < QUORUM // 2 else 35)
+        else:
+            fleet.get_work_seconds = lambda key, index: WORK_SECONDS if index < QUORUM // 2 else 40
+        await fleet.wait_until(lambda job: job.active_round and job.active_round.round_id == 5)
+        await asyncio.sleep(3 * BUDGET_SECONDS)
+        invited_id = (
+            (await fleet.wait_until(lambda job: job.invited_rounds)).invited_rounds[0].round_id
+        )
+        for index in range(device_count):
+            if index % 4:
+                fleet.disconnect_device(index)
+        job = await fleet.wait_until(lambda job: job.ended_rounds[-1].round_id >= 5)
+
+        assert job.ended_rounds[-1].phase is Phase.PUBLISHED
+        assert invited_id not in {round_.round_id for round_ in job.live_rounds}
+
+    monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 20)
+    run_fleet(check_fleet, device_count=device_count, renews_lease=evidence != "no renewal")

@@ -3,6 +3,7 @@
 The log is not replicated. An aggregator that fails takes a random sample of it along.
 """
 
+import math
 import weakref
 from collections.abc import Callable
 from functools import partial
@@ -37,6 +38,8 @@ class _RoundLog:
         self.reported_keys: set[int] = set()
         # By key of each device without a report: the age at which it was expected or last active.
         self.lease_ages: dict[int, float] = {}
+        # The devices whose lease outlasts a departure of later cohorts.
+        self.retained_keys: set[int] = set()
         # By index.
         self.shards = weakref.WeakValueDictionary[int, Shard]()
         self._groups: dict[tuple[int, str], GroupArrivals] = {}
@@ -55,9 +58,11 @@ class _RoundLog:
 
     def get_status(self, now: float) -> OpenRoundStatus:
         min_age_seconds = (now - self.arrivals.opened_at) / LEASE_FACTOR
+        keys = [key for key, seconds in self.lease_ages.items() if seconds > min_age_seconds]
         return OpenRoundStatus(
             self.arrivals.round_id,
-            sum(seconds > min_age_seconds for seconds in self.lease_ages.values()),
+            len(keys),
+            len(self.retained_keys.intersection(keys)),
             {i: (shard.head.epoch, shard.added_update_count) for i, shard in self.shards.items()},
         )
 
@@ -103,6 +108,8 @@ class ArrivalLog:
             return
         seconds = max(work_seconds, log.arrivals.budget.min_close_seconds)
         log.extend_lease(hash(ticket.pseudonym), self._view.clock.get_time() + seconds)
+        if math.isinf(work_seconds):
+            log.retained_keys.add(hash(ticket.pseudonym))
         if hash(ticket.pseudonym) not in log.assigned_keys:
             log.assigned_keys.add(hash(ticket.pseudonym))
             self._modify_group(log, ticket).assigned_count += 1
@@ -111,6 +118,7 @@ class ArrivalLog:
         """Call for each request with `ticket`."""
         if log := self._find_log(ticket):
             log.extend_lease(hash(ticket.pseudonym), self._view.clock.get_time())
+            log.retained_keys.add(hash(ticket.pseudonym))
 
     def record_abort(self, ticket: Ticket) -> None:
         if log := self._find_log(ticket):
@@ -196,6 +204,7 @@ class ArrivalLog:
             del logs[next(iter(logs))]
         for log in logs.values():
             log.lease_ages.clear()
+            log.retained_keys.clear()
             if log.deadline < active.opened_at:
                 log.assigned_keys.clear()
                 log.reported_keys.clear()

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from msgspec import structs
 
 from rookfl.coordinator.leader.budgets import ArrivalCollector
+from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.core.records.budgets import OpenRoundStatus, RoundArrivals
 from rookfl.core.records.rounds import Progress, Round
 from rookfl.core.rounds import leases
@@ -32,9 +33,12 @@ _MIN_POLL_SECONDS = 0.05
 
 
 class BudgetMonitor:
-    def __init__(self, view: ClusterView, collector: ArrivalCollector) -> None:
+    def __init__(
+        self, view: ClusterView, collector: ArrivalCollector, cohorts: CohortTracker
+    ) -> None:
         self._view = view
         self._collector = collector
+        self._cohorts = cohorts
         # A new leader's term also starts with an outage. None once a round has accounted for it.
         self._outage_at: float | None = view.clock.get_time()
         self._round_id = 0
@@ -92,7 +96,8 @@ class BudgetMonitor:
         }
         added_counts = _count_uncommitted_updates(snapshot, job, statuses)
         update_count = progress.update_count + added_counts.total()
-        working_count = sum(status.working_count for status in statuses.values())
+        prefetching_count = self._cohorts.count_prefetch_leases(active.round_id)
+        working_count = prefetching_count + sum(item.working_count for item in statuses.values())
         added = structs.replace(progress, update_count=update_count)
         is_unreachable = leases.is_quorum_unreachable(
             job.config, active.budget, added, working_count
@@ -102,7 +107,8 @@ class BudgetMonitor:
         update_count -= max(added_counts.values(), default=0)
         progress = structs.replace(progress, update_count=update_count)
         has_departure = self._collector.departure_round_id == active.round_id
-        if has_departure and leases.is_lost_to_departure(job.config, added.update_count):
+        possible_count = added.update_count + sum(item.retained_count for item in statuses.values())
+        if has_departure and leases.is_lost_to_departure(job.config, possible_count):
             # The round ends when it would have closed with its quorums.
             total_weight = active.budget.weight_quorum or 0
             progress = Progress(job.config.quorum, total_weight=total_weight)

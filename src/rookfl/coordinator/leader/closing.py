@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from rookfl.coordinator.leader.budget_monitor import BudgetMonitor
 from rookfl.coordinator.leader.budgets import ArrivalCollector
+from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.coordinator.leader.sum_protocols import ProtocolSelector, format_attempt_loss
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.records.budgets import RoundBudget
@@ -32,9 +33,10 @@ class RoundCloser:
         view: ClusterView,
         writer: JobWriter,
         collector: ArrivalCollector,
+        cohorts: CohortTracker,
         select_protocol: ProtocolSelector,
     ) -> None:
-        self.budget_monitor = BudgetMonitor(view, collector)
+        self.budget_monitor = BudgetMonitor(view, collector, cohorts)
         self._view = view
         self._collector = collector
         self._writer = writer

@@ -90,6 +90,12 @@ class TrackedCohort:
         if any(r.present_count and i not in answered_instances for i, r in self.replies.items()):
             self.active_count = None
             return
+        present_count = sum(reply.present_count for reply in self.replies.values())
+        self.active_count = present_count + self.count_prefetch_leases(now)
+        self.max_active_count = min(len(self.strata), max(self.max_active_count, self.active_count))
+
+    def count_prefetch_leases(self, now: float) -> int:
+        """Return the members that were last seen prefetching, and are not overdue at `now`."""
         seconds = {
             pseudonym: self.prefetch_size / report.download_bytes_per_second
             for pseudonym in self._downloading_members
@@ -99,11 +105,10 @@ class TrackedCohort:
         default_seconds = max(seconds.values(), default=0.0) / LEASE_FACTOR
         if len(self._downloading_members) - len(seconds) > _MAX_UNREPORTED_SHARE * len(self.strata):
             default_seconds = math.inf
-        self.active_count = sum(reply.present_count for reply in self.replies.values()) + sum(
+        return sum(
             now < time + max(_MIN_LEASE_SECONDS, LEASE_FACTOR * seconds.get(key, default_seconds))
             for key, time in self._downloading_members.items()
         )
-        self.max_active_count = min(len(self.strata), max(self.max_active_count, self.active_count))
 
     def estimate_prefetch_seconds(self, config: JobConfig, late_share: float = 0.0) -> float:
         distorted = self._find_distorted_members()
@@ -153,6 +158,11 @@ class CohortTracker:
             cohort = await read_cohort(self._view.store, self._job_id, round_)
             self._cohorts.setdefault(round_.round_id, TrackedCohort(cohort))
         return self._cohorts[round_.round_id]
+
+    def count_prefetch_leases(self, round_id: int) -> int:
+        """An upper bound after the opening, because no later status is collected."""
+        cohort = self._cohorts.get(round_id)
+        return cohort.count_prefetch_leases(self._loop.time()) if cohort else 0
 
     async def collect_reports(self, job: Job) -> None:
         """Ask each aggregator what has changed in the invited rounds since its last reply."""

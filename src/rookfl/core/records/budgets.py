@@ -168,6 +168,8 @@ class OpenRoundStatus(Struct, array_like=True):
     round_id: int
     # The devices that it knows of, which have not reported and whose lease has not ended.
     working_count: int
+    # Those of them that have sent a request since their assignment, or cannot renew a lease.
+    retained_count: int
     # By the index of each shard that it owns: the epoch, and the updates in the running sum.
     shard_counts: dict[int, tuple[int, int]]
 

@@ -43,6 +43,9 @@ def is_quorum_unreachable(
     return lacks_updates or (lacks_weight and not working_count)
 
 
-def is_lost_to_departure(config: JobConfig, update_count: int) -> bool:
-    """After invited cohorts have left, a round's silent devices are taken to have left too."""
-    return update_count < _MAX_DEPARTED_QUORUM_SHARE * config.quorum
+def is_lost_to_departure(config: JobConfig, possible_count: int) -> bool:
+    """After invited cohorts have left, a round's silent devices are taken to have left too.
+
+    `possible_count` is the sum of the round's updates and each `OpenRoundStatus.retained_count`.
+    """
+    return possible_count < _MAX_DEPARTED_QUORUM_SHARE * config.quorum
