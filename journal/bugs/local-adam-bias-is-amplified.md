@@ -17,4 +17,6 @@ Each entry is the accuracy at round 80 on the devices' data / on words that they
 
 **Limit.** Train with SGD on the devices, as `docs/optimizers.md` says. Random initial models, AdamW and an Adam state that a device keeps between rounds were not measured.
 
-The tests are `test_adam_devices_lose_no_more_than_under_the_fixed_bounds_of_format_5` and `test_adam_devices_do_not_inflate_embeddings`.
+With 20 devices and six seeds, format 6 is level with format 5 on the devices' data (-0.6 to +0.7), and on average 1.1 points behind on the other words (-2.6 to +1.3).
+
+The tests are `test_adam_devices_*` in `tests/unit/core/optimizers/test_penalized_fine_tuning.py`.

@@ -15,6 +15,7 @@ from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
 from rookfl.protocol.encodings import decode_quantized, encode_quantized, find_exact_tensors
 from rookfl.tensors import encode_tensors
 from rookfl.tensors.quantization import BLOCK_SIZE, CODE_BITS, dequantize_values, quantize_values
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 ROUND_COUNT = 25
 # Each of these deltas stands for an equal share of the updates, which round independently.
@@ -171,6 +172,14 @@ def test_penalty_that_no_fit_recognizes_keeps_the_step_bound(shape, unused_count
     amplification, error_ratio = train_feature_weights(shape, unused_count, update_count, 4e-6)
     assert amplification < 10 * math.sqrt(update_count)
     assert error_ratio < 0.9
+
+
+@mark_known_bug("scattered-unused-values-are-amplified")
+@pytest.mark.parametrize(("shape", "unused_count"), UNFITTED_LAYOUTS, ids=str)
+def test_scattered_unused_values_move_by_their_penalty(shape, unused_count):
+    amplification, _ = train_feature_weights(shape, unused_count, 3000, 4e-6)
+    with expect_bug():
+        assert amplification <= 3
 
 
 @pytest.mark.parametrize("unused_count", [600, 1600])

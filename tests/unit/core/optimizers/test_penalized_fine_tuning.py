@@ -31,15 +31,24 @@ def test_sgd_devices_minimize_their_penalized_objective(task_class, devices, rou
     assert federated.objective < 1.1 * centralized.objective
 
 
-@pytest.mark.parametrize("l1", [0, 1e-5])
-def test_adam_devices_lose_no_more_than_under_the_fixed_bounds_of_format_5(l1):
-    task, devices = WordTask(0), Devices(20, 1e-3, 4, is_adam=True, l1=l1)
-    scores, previous_scores = (
+def measure_gains_over_format_5(seed, l1):
+    """Return the gains of accuracy on the new and on the old data, for devices with Adam."""
+    task, devices = WordTask(seed), Devices(20, 1e-3, 4, is_adam=True, l1=l1)
+    scores, previous = (
         task.evaluate_model(train_federated(task, devices, optimizer, 80)[-1], devices)
         for optimizer in (OPTIMIZER, FORMAT_5_OPTIMIZER)
     )
-    assert scores.new_accuracy > previous_scores.new_accuracy - 1
-    assert scores.old_accuracy > previous_scores.old_accuracy - 3
+    return scores.new_accuracy - previous.new_accuracy, scores.old_accuracy - previous.old_accuracy
+
+
+def test_adam_devices_lose_little_against_the_fixed_bounds_of_format_5():
+    new_gain, old_gain = np.mean([measure_gains_over_format_5(seed, 0) for seed in range(3)], 0)
+    assert new_gain > -1
+    assert old_gain > -2
+
+
+def test_adam_devices_with_an_l1_penalty_lose_far_less_than_in_format_5():
+    assert min(measure_gains_over_format_5(0, 1e-5)) > 10
 
 
 def test_adam_devices_do_not_inflate_embeddings():
