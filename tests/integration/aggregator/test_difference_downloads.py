@@ -108,13 +108,6 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
         digest = second[0].prefetch.digest
         return await wait_for_reply(job, phone, Invitation, prefetched_digest=digest, **fields)
 
-    slow, fast = await asyncio.gather(*map(report_first_version, third, [2 * REPORTED_SPEED, 1e9]))
-    assert slow.prefetch.digest == third[0].prefetch.digest
-    assert (slow.prefetch.difference.base_digest, fast.prefetch) == (
-        second[0].prefetch.digest,
-        None,
-    )
-
     # A declared fast link gets the far preview, and the near one if its measured speed is low.
     fields = {"encodings": ENCODINGS, "link_class": 3}
     far = (await wait_for_reply(job, third[2], Invitation, **fields)).prefetch
@@ -123,6 +116,14 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
     reply = await wait_for_reply(job, third[2], Invitation, prefetched_digest=far.digest, **fields)
     assert reply.prefetch.digest == third[2].prefetch.digest
     assert reply.prefetch.difference.base_digest == far.digest
+
+    # The fast device's reply is held, which uses up the time for a catch-up, so it comes last.
+    slow, fast = await asyncio.gather(*map(report_first_version, third, [2 * REPORTED_SPEED, 1e9]))
+    assert slow.prefetch.digest == third[0].prefetch.digest
+    assert (slow.prefetch.difference.base_digest, fast.prefetch) == (
+        second[0].prefetch.digest,
+        None,
+    )
 
     plain = (await wait_for_reply(job, second[0], Assignment, encodings=["int8"])).download
     content = await second[0].client.download_model(plain)
