@@ -49,6 +49,11 @@ def list_paths(*modules):
     return [re.sub(r"\{\w+\}", "1", getattr(module, name)) for module, name in names]
 
 
+# A CDN has no token. It gets only encrypted files and rates, under names that need a key.
+CDN_PATHS = ["/v1/cdn/files/1", "/v1/cdn/rates/1/1"]
+PRIVATE_DEVICE_PATHS = [path for path in list_paths(device) if path not in CDN_PATHS]
+
+
 async def get_statuses(session, url, token):
     statuses = set()
     for method in METHODS:
@@ -58,11 +63,20 @@ async def get_statuses(session, url, token):
     return statuses
 
 
+async def test_guessed_cdn_path_reveals_nothing(tls_cluster):
+    config = tls_cluster.read_node_config("aggregator-0")
+    file_url, rate_url = (config.listener.url + path for path in CDN_PATHS)
+    async with create_session(config.peer_tls) as session:
+        assert await get_statuses(session, file_url, "") == {404}
+        async with session.get(rate_url) as response:
+            assert await response.json() is None
+
+
 @pytest.mark.parametrize(
     ("name", "listener", "paths", "allowed"),
     [
         ("coordinator-0", "listener", list_paths(operator, administration), {"operator.token"}),
-        ("aggregator-0", "listener", list_paths(device), {"device token"}),
+        ("aggregator-0", "listener", PRIVATE_DEVICE_PATHS, {"device token"}),
         ("coordinator-0", "peer_listener", ["/v1/peer", "/peer/etcd/witness"], {"peer.token"}),
         ("aggregator-0", "peer_listener", ["/v1/peer", "/peer/credentials"], {"peer.token"}),
         ("coordinator-0", "listener", ["/metrics"], {"operator.token", "monitoring.token"}),

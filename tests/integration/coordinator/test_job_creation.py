@@ -105,7 +105,8 @@ async def test_no_job_is_added_until_every_node_is_upgraded(create_cluster, tran
     await job.create(config)
     await back_up_job(job.operator, job.job_id, tmp_path)
     async with connect_store(cluster) as store:
-        await store.transact(Transaction(LEADER_KEY, puts=create_registration("old")))
+        puts = create_registration("old", format_version=5)
+        await store.transact(Transaction(LEADER_KEY, puts=puts))
     await job.create(config)
     await job.operator.stop_job(job.job_id)
     await job.operator.delete_job(job.job_id)

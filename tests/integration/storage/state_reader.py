@@ -45,8 +45,8 @@ class Reader(MetadataStore):
         assert self.snapshot.values == await self.store.transact(Transaction(records.STATE_PREFIX))
 
 
-def create_registration(instance):
+def create_registration(instance, format_version=FORMAT_VERSION):
     node = Node("node", instance, "aggregator", "", "", "")
-    heartbeat = Heartbeat(instance, 0.0, False, [], format_version=FORMAT_VERSION)
+    heartbeat = Heartbeat(instance, 0.0, False, [], format_version=format_version)
     puts = {records.NODE_PREFIX + "node": node, records.HEARTBEAT_PREFIX + "node": heartbeat}
     return {key: records.encode_record(record) for key, record in puts.items()}
