@@ -87,7 +87,7 @@ costs the HTTP server,** because it wakes three times per request and verifies t
 ### At full size: not met
 
 One run of `production --no-slow-node --rounds 5 --scenario ramp_up_seconds=130` at c546ce27 had stored slots, 4 selectors, an idle 32-core
-machine and a sampling profiler. It was invalid, since the 16 processes were saturated. The steered period had also stayed too short during the arrival.
+machine and the sampler of `experiments.cpu_profile`. It was invalid, since the 16 processes were saturated. The steered period had also stayed too short during the arrival.
 
 | Per round | Connections | Servers, CPU s | Simulator |
 |---|---|---|---|
