@@ -83,7 +83,15 @@ The leader therefore saw no excess, and the period stayed under 10 s for 35 to 1
 | The period is at least the idle devices divided by the demand | The fleet sample counts distinct devices of the last 75 s, so that count grows even if each device gets through only once. |
 
 A silent node counts for 60 s. Without that limit, a selector whose peer port was blocked, and which no health check sets aside, kept every period from falling.
-The second change was made after those runs. It has unit tests, but no run at full size.
+`--seed 7 --max-version 14` on 32 cores, without and with the second change. Each ran once, and is invalid because the simulator was saturated.
+The host was quieter for the later runs, and other changes landed between them.
+
+| Phones | Seconds per round | Abandoned rounds | Failed check-ins |
+|---|---|---|---|
+| New | 23.4 → 9.3 | 4 → 0 | 43% → 15% |
+| With stored slots | 12.3 → 7.7 | 1 → 0 | Not recorded → 3.9% |
+
+The period still needs 25 to 30 s to pass 10 s, and the 14 rounds took 7.6 and 4.0 connections per invitation.
 
 ## Calling phones back
 
