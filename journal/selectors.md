@@ -24,3 +24,8 @@ A node of d4def0b cannot decode the role, so a selector registers only once ever
 
 A storm reaches the aggregators only as candidates, which [the lifetime of slots](own-slots.md#the-controller) bounds.
 Apps that have aggregators as their entry URLs are not protected, until those names point to selectors.
+
+## Measurement
+
+The targets, a `max_round_ratio` of 1.5 and a version within 30 s of the departure, are not shown. At full size, `benchmarks.storm` did not end within a limit of 480 s on 32 cores, and its output was lost.
+Two runs with 200 invited, 20,000 phones and one selector saturated their four cores. They had 1.24 and 95 s, and after further changes 2.62 and 20 s. The 2.62 came from a cohort that was cancelled needlessly.
