@@ -17,7 +17,8 @@ The exit code still shows only whether every version was verified, because the b
 `arrival_cpu_seconds` is the mean of the rounds between the third version and the last phone's arrival. Each role's time includes
 the children of its processes. The CDN's time and connections are reported apart, and the floor includes them.
 
-Phones are new by default, as in d4def0b. With `--stored-state` each has the slots of an earlier day, as most real ones would.
+By default each phone has the slots of an earlier day, as most phones of a running job would. `--new-phones` is the fleet of d4def0b's benchmark, so a comparison must state both.
+`time_to_target` has new phones by default, because its clock starts with the job, whose slots no real phone could have.
 
 A scaled-down run is representative only with the full-size uploads. With a cohort of 500 and the defaults of d4def0b, a phone uploaded six
 times the bytes, and rounds took 20 s.

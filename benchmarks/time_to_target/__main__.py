@@ -89,7 +89,8 @@ def run_benchmark(
     seed: int = 1,
     aggregator_count: Annotated[int, typer.Option(min=2)] = _DEFAULT_AGGREGATOR_COUNT,
     selector_count: Annotated[int, typer.Option(min=0)] = DEFAULT_SELECTOR_COUNT,
-    has_stored_state: StoredStateOption = True,
+    # The clock starts with the job, so no real phone has its slots yet.
+    has_stored_state: StoredStateOption = False,
     process_count: Annotated[int, typer.Option(min=1)] = DEFAULT_LOAD_PROCESS_COUNT,
     max_version: Annotated[int, typer.Option(min=1, help="Give up after this version.")] = 60,
     is_secure: Annotated[
