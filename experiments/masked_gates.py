@@ -1,5 +1,8 @@
 """How often a gate passes on masked or noised scores (journal/masked-evaluations.md)."""
 
+import re
+import statistics
+
 import numpy as np
 
 from rookfl.core.privacy.accounting import open_account
@@ -31,17 +34,33 @@ def draw_devices(generator, changes):
     return devices
 
 
+def find_recommended_tolerance(evaluation, config):
+    failures = " ".join(list_gate_failures(Gate(), evaluation, config))
+    match = re.search(r"with tolerance ([\d.]+),", failures)
+    return float(match[1]) if match else Gate().tolerance
+
+
 if __name__ == "__main__":
     for name, table in JOBS.items():
         metrics = {"accuracy": [0, 1]}
         config = convert_job_config(table | {"secure_aggregation": {}, "metrics": metrics})
         account = config.privacy and open_account(config.privacy, has_holder_noise=True)
-        generator, pass_counts = np.random.default_rng(1), []
+        generator, pass_counts, tolerances = np.random.default_rng(1), [], []
         for changes in CHANGES:
             results = [
                 evaluate_masked(config, draw_devices(generator, changes), generator, account)
                 for _ in range(TRIAL_COUNT)
             ]
-            pass_counts.append(sum(not list_gate_failures(Gate(), x, config) for x in results))
+            gates = [Gate(tolerance=find_recommended_tolerance(x, config)) for x in results]
+            tolerances += [gate.tolerance for gate in gates]
+            counts = [
+                sum(
+                    not list_gate_failures(g, x, config)
+                    for g, x in zip(items, results, strict=True)
+                )
+                for items in ([Gate()] * TRIAL_COUNT, gates)
+            ]
+            pass_counts.append("{} ({})".format(*counts))
         error = results[0].metrics["accuracy"].overall.difference.standard_error
-        print(f"| {name} | {100 * error:.2f} |", " | ".join(map(str, pass_counts)), "|", flush=True)
+        cells = name, f"{100 * error:.2f}", f"{statistics.median(tolerances):.1%}", *pass_counts
+        print("|", " | ".join(cells), "|", flush=True)

@@ -26,6 +26,8 @@ _GROUP_TOLERANCE_FACTOR = 2.5
 _GROUP_MISS_RATE = 0.035
 # The chance that an equal model seems worse overall, and the same for any of its groups.
 _FALSE_ALARM_RATE = 0.015
+# The chance that an equal model exceeds, in one test, the tolerance that a refusal recommends.
+_POWER_TAIL = 0.05
 # Of `min_locale_share`. A group with that share of the fleet has less in half of the cohorts.
 _SHARE_MARGIN = 0.85
 # The means omit a device with an invalid value, which would hide a model that diverges on it.
@@ -81,6 +83,8 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
         failures += [f"{name} {cause}" for cause in _check_failure_counts(scores, min_size)]
         if sign := config.metric_signs.get(name):
             causes = list(_check_means(gate, scores, sign, min_size, len(metrics)))
+            if causes and config.privacy and config.secure_aggregation:
+                causes[:0] = _check_resolution(gate, scores, min_size)
             failures += [f"{name} {cause}" for cause in causes]
         elif any(any(_check_means(gate, scores, s, min_size, len(metrics))) for s in (1, -1)):
             failures.append(f'{name} may have changed; set metric_goals.{name} to "min" or "max"')
@@ -251,11 +255,7 @@ def _check_means(
     alarm_rate = _FALSE_ALARM_RATE / metric_count
     if cause := _check_group(scores.overall, sign, gate.tolerance, _INTERVAL_TAIL, alarm_rate):
         yield cause
-    groups = {
-        name: group
-        for name, group in scores.list_groups().items()
-        if scores.counts[name].invited_count >= min_size and group != scores.overall
-    }
+    groups = _select_tested_groups(scores, min_size)
     tolerance, miss_rate = _GROUP_TOLERANCE_FACTOR * gate.tolerance, _GROUP_MISS_RATE
     for name, group in groups.items():
         # Bonferroni's correction, so that more groups do not refuse more equal models.
@@ -271,6 +271,39 @@ def _check_means(
             elif test.min_tolerance is None or test.min_tolerance > tested_tolerance:
                 percentage = 100 * _GROUP_TOLERANCE_FACTOR * tested_tolerance
                 yield f"with {name} may be over {percentage:g}% worse: its mean is hidden"
+
+
+def _select_tested_groups(scores: MetricScores, min_size: float) -> dict[str, GroupScores]:
+    return {
+        name: group
+        for name, group in scores.list_groups().items()
+        if scores.counts[name].invited_count >= min_size and group != scores.overall
+    }
+
+
+def _check_resolution(gate: Gate, scores: MetricScores, min_size: float) -> Iterator[str]:
+    """Describe intervals that are too wide for an equal model. The measured change has no part."""
+    groups = _select_tested_groups(scores, min_size).values()
+    tests = [(scores.overall, 1.0, _INTERVAL_TAIL)]
+    tests += [(group, _GROUP_TOLERANCE_FACTOR, _GROUP_MISS_RATE) for group in groups]
+    tolerances = [
+        (
+            _compute_margin(group.difference, miss_rate)
+            + _compute_margin(group.difference, _POWER_TAIL)
+        )
+        / (factor * abs(group.baseline.mean))
+        for group, factor, miss_rate in tests
+        if group and group.difference and group.baseline and group.baseline.mean
+    ]
+    if (tolerance := max(tolerances, default=0.0)) > gate.tolerance:
+        remedy = "narrow its range, or gate on other metrics"
+        if tolerance <= 1:
+            rounded = math.ceil(1000 * tolerance) / 1000
+            remedy = f"reuse this evaluation with tolerance {rounded:g}, or raise cohort_size"
+        yield (
+            f"has too much of the key holders' noise for an equal model to pass reliably at "
+            f"tolerance {gate.tolerance:g} ({remedy})"
+        )
 
 
 def _check_group(

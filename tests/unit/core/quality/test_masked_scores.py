@@ -1,6 +1,7 @@
 """An evaluation's estimates and its gate, from sums by locale with and without noise."""
 
 import math
+import re
 
 import numpy as np
 import pytest
@@ -76,6 +77,23 @@ def test_gate_passes_an_equal_model_and_names_a_harmed_locale(config, account):
         failures.append(list_gate_failures(Gate(), evaluation, config))
     assert failures[0] == []
     assert [item.partition(":")[0] for item in failures[1]] == ["accuracy with locale=sw is worse"]
+
+
+def test_gate_that_noise_makes_unusable_names_a_tolerance_that_separates_models():
+    privacy = {"epsilon": 5, "delta": 1e-10, "min_separation": 50}
+    config = convert_job_config(TABLE | {"privacy": privacy})
+    account, generator = open_account(config.privacy, True), np.random.default_rng(8)
+    equal, worse = (
+        evaluate_masked(config, draw_devices(generator, changes, 500), generator, account)
+        for changes in (dict.fromkeys(["en", "hi"], change) for change in (0.0, -0.05))
+    )
+
+    causes = [list_gate_failures(Gate(), item, config)[0] for item in (equal, worse)]
+
+    assert all("too much of the key holders' noise" in cause for cause in causes)
+    gates = [Gate(tolerance=float(re.search(r"with tolerance ([\d.]+),", x)[1])) for x in causes]
+    assert list_gate_failures(gates[0], equal, config) == []
+    assert list_gate_failures(gates[1], worse, config)[0].startswith("accuracy is worse")
 
 
 @JOBS
