@@ -77,6 +77,7 @@ _CHECKS = [
     privacy_checks.check_separation,
     privacy_checks.check_invitations,
     privacy_checks.check_noise_keys,
+    privacy_checks.check_released_separation,
     privacy_checks.check_budget,
 ]
 _MAX_PRINTED_PER_PROMISE = 5

@@ -39,6 +39,7 @@ from tests.robustness.history import (
 FAULT_LEAD_SECONDS = 0.3
 
 REPEATED_DEVICE_MESSAGE = "is in an earlier sum of the same model"
+LIMITED_DEVICE_MESSAGE = "has reached the job's participation limit"
 
 _MAX_SUBSET_COUNT = 10_000
 _UPDATE_URL_PATTERN = re.compile(r"/rounds/(\d+)/update(?:\?|$)")
@@ -75,6 +76,10 @@ class Upload:
     @property
     def is_refused_as_repeated(self) -> bool:
         return self.is_refused and REPEATED_DEVICE_MESSAGE in self.exchange.reply.get("message", "")
+
+    @property
+    def is_refused_as_limited(self) -> bool:
+        return self.is_refused and LIMITED_DEVICE_MESSAGE in self.exchange.reply.get("message", "")
 
 
 @dataclass
@@ -264,7 +269,8 @@ class HistoryIndex:
 
         Any other phone that began a valid upload in time counts, since a fault may have cost it.
         """
-        excluded = attempt.excluded_clients & self.find_listed_clients(attempt)
+        excluded = self.find_listed_clients(attempt) | self.find_limited_clients(attempt)
+        excluded &= attempt.excluded_clients
         senders = {
             upload.exchange.client
             for upload in attempt.uploads
@@ -286,8 +292,23 @@ class HistoryIndex:
 
     def find_listed_clients(self, attempt: Attempt) -> set[str]:
         """Return the clients that may be in one of `find_earlier_lists`."""
+        return self._collect_clients(self.find_earlier_lists(attempt))
+
+    def find_limited_clients(self, attempt: Attempt) -> set[str]:
+        """Return the clients that may be in an endorsed list within `min_separation` indices.
+
+        Only a published round is certain to have used an index of its own.
+        """
+        privacy, lists, distance = self.run.config.privacy, [], 1
+        for item in reversed(self.attempts.values()):
+            if privacy and item.round_id < attempt.round_id and distance < privacy.separation:
+                lists += [item] * bool(item.endorser_names)
+                distance += item.version is not None
+        return self._collect_clients(lists)
+
+    def _collect_clients(self, attempts: Iterable[Attempt]) -> set[str]:
         clients = set()
-        for item in self.find_earlier_lists(attempt):
+        for item in attempts:
             listed_ids = set(itertools.chain.from_iterable(self.iterate_possible_lists(item)))
             clients |= {u.exchange.client for u in item.uploads if u.update_id in listed_ids}
         return clients
@@ -384,6 +405,6 @@ class HistoryIndex:
         update_id = headers[wire.UPDATE_ID_HEADER]
         upload = Upload(exchange, attempt.round_id, update_id, example_count, defect)
         attempt.uploads.append(upload)
-        if upload.is_refused_as_repeated:
+        if upload.is_refused_as_repeated or upload.is_refused_as_limited:
             attempt.excluded_clients.add(exchange.client)
         self.uploads_by_id[update_id].append(upload)

@@ -33,7 +33,7 @@ from tests.robustness.deltas import (
     decode_delta,
 )
 from tests.robustness.history import Decline, Operation, RoundIntent, RoundKind, Run, get_time
-from tests.robustness.index import REPEATED_DEVICE_MESSAGE
+from tests.robustness.index import LIMITED_DEVICE_MESSAGE, REPEATED_DEVICE_MESSAGE
 from tests.robustness.invited_phones import draw_report_style, wait_for_assignment
 from tests.robustness.recording import Recorder, RecordingTransport
 from tests.robustness.secure_reports import Reporter, replaces_declining_phones
@@ -289,7 +289,7 @@ class Phone:
         try:
             return await upload
         except ProtocolError as error:
-            if REPEATED_DEVICE_MESSAGE in error.message:
+            if REPEATED_DEVICE_MESSAGE in error.message or LIMITED_DEVICE_MESSAGE in error.message:
                 self._excluded_round_ids.add(assignment.round_id)
                 await _ignore_errors(self._client.abort_update(assignment))
             raise

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from msgspec import structs
+
 from tests.robustness.index import HistoryIndex
 from tests.robustness.update_checks import Violations
 
@@ -55,6 +57,24 @@ def _count_endorsers(index: HistoryIndex, last_round_id: int) -> list[int]:
     return [len(item.endorser_names) for item in attempts if item.endorser_names]
 
 
+def check_released_separation(index: HistoryIndex) -> Violations:
+    """D4: the limit holds for every list that key holders could release, published or not."""
+    if (privacy := index.run.config.privacy) is None:
+        return
+    last_positions: dict[str, int] = {}
+    # The indices of two lists differ by at most as much as their positions here.
+    for position, attempt in enumerate(a for a in index.attempts.values() if a.endorser_names):
+        if len(attempt.endorser_names) < 3:
+            continue
+        entries = index.manifests[attempt.version].updates if attempt.version else []
+        listed_ids = attempt.accepted_ids | {entry.update_id for entry in entries}
+        uploads = (u for u in attempt.uploads if u.update_id in listed_ids and not u.defect)
+        for client in sorted({upload.exchange.client for upload in uploads}):
+            if position - last_positions.get(client, -privacy.separation) < privacy.separation:
+                yield "D4", f"{client} is in the list of round {attempt.round_id} too early"
+            last_positions[client] = position
+
+
 def check_budget(index: HistoryIndex) -> Violations:
     """D3: every published round is charged, nothing is refunded, and the budget ends the job."""
     if (privacy := index.run.config.privacy) is None:
@@ -69,6 +89,9 @@ def check_budget(index: HistoryIndex) -> Violations:
             min_index = max(round_count, sum(count >= 3 for count in counts))
             if not (noise and min_index <= noise.index <= len(counts)):
                 yield "D4", f"version {manifest.version} has the key holders' noise {noise}"
+            expected = privacy.round_count, privacy.separation, account.noise_multiplier, True
+            if noise and structs.astuple(noise.series) != expected:
+                yield "D4", f"version {manifest.version} has noise of the series {noise.series}"
             round_count = noise.index if noise else round_count
         is_charged = account.spent_epsilon > spent_epsilon
         is_valid = is_charged if is_round else account.spent_epsilon == spent_epsilon

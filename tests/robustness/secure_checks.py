@@ -101,11 +101,14 @@ def check_released_sums(index: HistoryIndex) -> Violations:
 
 
 def check_repeated_devices(index: HistoryIndex) -> Violations:
-    """S4: the key holders refuse a phone only if it is in an endorsed list of the same model."""
+    """S4: key holders refuse a phone only for an endorsed list of its model, or a recent one."""
     for attempt in index.attempts.values():
         if refused := {u.exchange.client for u in attempt.uploads if u.is_refused_as_repeated}:
             for client in sorted(refused - index.find_listed_clients(attempt)):
                 yield "S4", f"{client} was refused in round {attempt.round_id} for no earlier list"
+        if refused := {u.exchange.client for u in attempt.uploads if u.is_refused_as_limited}:
+            for client in sorted(refused - index.find_limited_clients(attempt)):
+                yield "S4", f"{client} was refused in round {attempt.round_id} for no recent list"
 
 
 def check_declines(index: HistoryIndex) -> Violations:

@@ -287,8 +287,9 @@ def check_replies(index: HistoryIndex) -> Violations:
                 and code not in _VALID_UPLOAD_REFUSALS
                 # `check_rejections` covers this code.
                 and code != "outlier_update"
-                # `check_repeated_devices` covers this refusal.
+                # `check_repeated_devices` covers these refusals.
                 and not (upload.is_refused_as_repeated and index.run.config.secure_aggregation)
+                and not (upload.is_refused_as_limited and index.run.config.secure_aggregation)
             ):
                 yield "P8", f"valid upload {upload.update_id} was refused with {code}"
         if attempt.report and (count := attempt.report.update_count) < len(receipts):

@@ -1,6 +1,7 @@
 """Saves published versions into a history, and checks that every coordinator supplies them."""
 
-from collections.abc import Sequence
+import json
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -19,18 +20,37 @@ from tests.robustness.history import Finding, HistoryWriter, NoiseKey, UnmaskedS
 from tests.robustness.secure_reports import compute_fingerprint
 
 
+def _draw_pair_noises(record: SecureRecord, key_files: Sequence[Path]) -> Iterator[np.ndarray]:
+    descriptor, keys = record.descriptor, list(map(read_signing_key, key_files))
+    shape = descriptor.slice_count, descriptor.value_count
+    for key, partner in zip(keys[::2], keys[1::2], strict=True):
+        secret = derive_pair_secret(key, partner.public_key().public_bytes_raw())
+        arguments = descriptor.attempt.job_id, record.noise, get_max_norm(descriptor)
+        yield draw_noise(secret, *arguments, shape[0] * shape[1]).reshape(shape)
+
+
+def _find_missing_noise(record: SecureRecord, content: bytes, noises: list[np.ndarray]) -> str:
+    """P1 subtracts what the product's sampler returns, so it would accept noise of any size."""
+    if decode_tensors(content)["mask_tails"].any():
+        return "the key holders released the masks of the tail"
+    plan = json.loads(record.descriptor.plan)
+    max_norm = plan["max_weight"] * plan["scale"] * plan["clip_norm"]
+    ratios = [noise.std() / (record.noise.series.noise_multiplier * max_norm) for noise in noises]
+    # Six standard errors of a sample's standard deviation.
+    if len(noises) != 2 or min(ratios) < 1 - 6 / (2 * noises[0].size) ** 0.5:
+        return f"the pairs' noises have {ratios} times the accounted standard deviation"
+    return ""
+
+
 def _fingerprint_sum(
-    record: SecureRecord, content: bytes, key_files: Sequence[Path]
+    record: SecureRecord, content: bytes, noises: list[np.ndarray]
 ) -> list[list[int]]:
     """Return that of each slice without the noise that it must have, and that of the limbs."""
     descriptor, tensors = record.descriptor, decode_tensors(content)
     masks = tensors["mask_words"]
     slices = tensors["sum"][: masks.size].reshape(masks.shape) - masks
-    keys = list(map(read_signing_key, key_files)) if record.noise else []
-    for key, partner in zip(keys[::2], keys[1::2], strict=True):
-        secret = derive_pair_secret(key, partner.public_key().public_bytes_raw())
-        arguments = descriptor.attempt.job_id, record.noise, get_max_norm(descriptor), masks.size
-        slices -= draw_noise(secret, *arguments).reshape(masks.shape)
+    for noise in noises:
+        slices -= noise
     low, high = tensors["sum"][masks.size :].reshape(2, -1)
     tail = low + (high << 32) - tensors["mask_tails"].reshape(-1, low.size).sum(0).view(np.int64)
     fingerprints = [compute_fingerprint(words, descriptor.bits) for words in slices]
@@ -64,7 +84,14 @@ class VersionArchive:
             manifest = decode_manifest(blobs[0])
             if manifest.secure and record.sum_digest:
                 content = await self._operator.get_blob(self._job_id, version, record.sum_digest)
-                fingerprints = _fingerprint_sum(manifest.secure, content, self._holder_key_files)
+                secure = manifest.secure
+                noises = (
+                    [*_draw_pair_noises(secure, self._holder_key_files)] if secure.noise else []
+                )
+                if secure.noise and (cause := _find_missing_noise(secure, content, noises)):
+                    message = f"version {version}: {cause}"
+                    self._writer.write_event(Finding(promise="D4", message=message))
+                fingerprints = _fingerprint_sum(secure, content, noises)
                 self._writer.write_event(UnmaskedSum(version=version, fingerprints=fingerprints))
             if record.privacy and record.sum_digest:
                 content = await self._operator.get_blob(self._job_id, version, record.sum_digest)
