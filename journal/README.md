@@ -80,6 +80,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [privacy-plans](privacy-plans.md): Planning a budget, and stating a release's guarantee
 - [private-accuracy](private-accuracy.md): Where a private job's 7 points went, more noise buffers, and its time budget
 - [holder-noise](holder-noise.md): The key holders add the noise and enforce the budget
+- [holder-noise-review](holder-noise-review.md): A model's review of that protocol, its statement and its checks
 - [private-weights](private-weights.md): The weights of a private job
 - [private-step-sizes](private-step-sizes.md): Step sizes of private jobs
 - [privacy-floor](privacy-floor.md): A minimum quorum that the operator token cannot lower

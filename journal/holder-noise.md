@@ -50,7 +50,8 @@ The tail has no bound that devices enforce in one norm, so its masks are withhel
 
 ## What remains
 
-- Without `job_budgets`, servers can use another job ID, or omit the noise before a job's first noised sum.
+- Without `job_budgets`, servers can use another job ID, with any noise or none.
 - A holder that has lost its disk knows the last index again after one round, and the participants only after `min_separation` rounds. Until then it counts as the one faulty holder.
 - Example counts, and whether a device reports, are outside the guarantee.
-- No independent review has been done.
+
+The [review](holder-noise-review.md) has further limits.

@@ -21,7 +21,7 @@ It reserves five cohorts for the rounds that are invited ahead, and four evaluat
 ## The statement
 
 It reads only the release's `provenance`, so it survives the deletion of the source jobs. Epsilons and deltas add up over the lineage. Adding the jobs' rho would be tighter, but a stored provenance has none.
-It claims protection from the servers only if every job had the key holders' noise, and refuses a lineage with a job without privacy.
+It claims protection from the servers only if every job had the key holders' noise and [`job_budgets`](holder-noise-review.md#what-was-wrong), and refuses a lineage with a job without privacy.
 
 ## The check of the accounting
 

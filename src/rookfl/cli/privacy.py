@@ -57,6 +57,11 @@ def print_plan(
     if use_json:
         return print_json(plan)
     privacy, ratio = plan.privacy, plan.relative_noise / RELATIVE_NOISE_LEVELS[0]
+    secure_lines = [
+        "\n[secure_aggregation]",
+        "# The servers must be trusted unless each key holder's node file lists the job:",
+        f"# job_budgets.JOB_ID = {{ epsilon = {epsilon!r}, delta = {delta!r} }}",
+    ]
     lines = [
         f"# This plan needs {plan.min_population:,} devices. Each trains in at most "
         f"{privacy.max_participation_count} of its rounds.",
@@ -69,7 +74,7 @@ def print_plan(
         f"delta = {delta!r}",
         f"round_count = {privacy.round_count}",
         f"min_separation = {privacy.separation}",
-        *["\n[secure_aggregation]"] * is_secure,
+        *secure_lines * is_secure,
         "\n[optimizer]",
         "fine_tune = false  # Use true for a pretrained model or adapters.",
     ]

@@ -46,13 +46,13 @@ def create_tables(database: sqlite3.Connection) -> None:
 def select_last_index(database: sqlite3.Connection, job_id: str, noise: NoisePlan | None) -> int:
     """Return the last used index of the series of `noise`, or 0.
 
-    Raises `MaskingError` unless `noise` has the budget of the job's earlier sums.
+    Raises `MaskingError` unless `noise` has the budget of the job's earlier sums, or both lack one.
     """
     row = database.execute("SELECT budget FROM budgets WHERE job_id = ?", (job_id,)).fetchone()
     if row and row[0] != (noise and noise.budget.encode()):
         raise MaskingError(
-            f"job ID {job_id!r} has sums with another privacy budget, which is never replaced or "
-            "refunded; create the job with another ID"
+            f"job ID {job_id!r} has sums with {'another' if row[0] else 'no'} privacy budget, "
+            "which is never replaced or refunded; create the job with another ID"
         )
     query = "SELECT MAX(sum_index) FROM noised_lists WHERE job_id = ? AND series_name = ?"
     return int(database.execute(query, (job_id, noise and noise.series_name)).fetchone()[0] or 0)
@@ -84,11 +84,14 @@ def check_sum(
 
 
 def insert_sum(
-    database: sqlite3.Connection, job_id: str, noise: NoisePlan, device_ids: Collection[str]
+    database: sqlite3.Connection, job_id: str, noise: NoisePlan | None, device_ids: Collection[str]
 ) -> None:
-    """The caller has called `check_sum`."""
+    """The caller has called `check_sum`. A job ID with an exact sum never gets a budget."""
+    budget = noise and noise.budget.encode()
+    database.execute("INSERT OR IGNORE INTO budgets VALUES (?, ?)", (job_id, budget))
+    if noise is None:
+        return
     key, tags = (job_id, noise.series_name), _tag_devices(job_id, device_ids)
-    database.execute("REPLACE INTO budgets VALUES (?, ?)", (job_id, noise.budget.encode()))
     database.execute(
         "DELETE FROM noised_lists WHERE job_id = ? AND series_name = ? AND sum_index <= ?",
         (*key, _get_expired_index(noise)),

@@ -158,8 +158,7 @@ class EndorsementCounts:
                 return False
             _select_devices(database, model_digests).check_devices(device_ids)
             budget_ledger.check_sum(database, attempt.job_id, noise, device_ids)
-            if noise:
-                budget_ledger.insert_sum(database, attempt.job_id, noise, device_ids)
+            budget_ledger.insert_sum(database, attempt.job_id, noise, device_ids)
             for digest in model_digests:
                 _insert_tags(database, digest, _tag_devices(digest, device_ids))
             database.execute(

@@ -37,6 +37,8 @@ class NoiseSource:
                 "generate it again"
             )
         if not limits:
+            if noise and noise.is_listed:
+                raise MaskingError(f"the noise has is_listed, and {name} has no job_budgets")
             return
         if not (noise and (limit := limits.get(job_id))):
             raise MaskingError(

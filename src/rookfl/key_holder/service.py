@@ -118,12 +118,13 @@ class KeyHolder:
         # Devices verify only `base_digest`, so a `tensor_digest` never replaces it.
         digests = attempt.base_digest, request.tensor_digest or attempt.base_digest
         listed = self._counts.read_devices(digests)
+        reply_fields = policy, listed.device_count, last_index, bool(self.config.job_budgets)
         with self._lock:
             unused = [k for k in self._unused_keys.values() if k.attempt.job_id == attempt.job_id]
             for item in unused:
                 fields = item.attempt, item.key.endorsement_count, item.listed_devices, item.noise
                 if fields == (attempt, count, listed, noise):
-                    return messages.CreatedKey(item.key, policy, listed.device_count, last_index)
+                    return messages.CreatedKey(item.key, *reply_fields)
             if len(unused) >= _MAX_UNUSED_KEYS_PER_JOB:
                 del self._unused_keys[unused[0].key.encryption_key]
             elif len(self._unused_keys) >= _MAX_ATTEMPT_COUNT:
@@ -135,7 +136,7 @@ class KeyHolder:
             self._unused_keys[public_key] = UnusedKey(
                 attempt, key, private_key, time.monotonic(), listed, participants, noise
             )
-        return messages.CreatedKey(key, policy, listed.device_count, last_index)
+        return messages.CreatedKey(key, *reply_fields)
 
     def _register_reports(
         self, request: messages.RegisterReports

@@ -1,6 +1,7 @@
 """The key holders add a secure private job's noise, and its budget survives every retry."""
 
 import asyncio
+import re
 import signal
 from pathlib import Path
 
@@ -45,8 +46,9 @@ async def start_holder(cluster, name):
 def test_guide_goes_from_a_plan_to_a_statement(tmp_path):
     output = run_guide(Path(__file__).parents[3] / "docs/privacy.md", tmp_path).stdout
     assert "serves release 1 (version 3 of job keyboard, staged at 25%)" in output
-    assert "3 re-derived" in output
-    assert "also holds against the training servers" in output
+    # The round that is open at the pause still publishes.
+    assert re.search(r"^[3-6] re-derived, 1 only chain-checked, 0 failed$", output, re.MULTILINE)
+    assert "also holds against the training servers, at epsilon 500," in output
 
 
 async def test_mean_has_the_updates_and_the_noise_of_both_pairs(cluster, transport):
@@ -60,6 +62,7 @@ async def test_mean_has_the_updates_and_the_noise_of_both_pairs(cluster, transpo
     assert np.std(values) == pytest.approx(deviation, rel=0.12)
     assert np.mean(values) == pytest.approx(2.0 / SIZE**0.5, abs=5 * deviation / SIZE**0.5)
     assert (manifest.evaluation, any(manifest.secure.tail)) == ({}, False)
+    assert (manifest.secure.noise.is_listed, manifest.privacy.has_unlisted_sum) == (False, True)
 
 
 async def test_lost_sum_is_charged_and_no_failure_of_a_holder_costs_a_round(cluster, transport):

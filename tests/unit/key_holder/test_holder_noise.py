@@ -171,6 +171,22 @@ def test_limit_applies_within_the_separation_the_series_and_the_job(holders):
         plan_noise(41)
 
 
+def test_job_id_with_an_exact_sum_gets_no_budget(holders):
+    holders.read_noise(None, indices=QUORUMS[0])
+    with pytest.raises(RefusalError, match="has sums with no privacy budget"):
+        holders.read_noise(plan_noise(1), indices=QUORUMS[2])
+
+
+def test_only_holders_with_job_budgets_sign_that_the_job_is_listed(tmp_path):
+    listed = NoisePlan(BUDGET, "a", 1, is_listed=True)
+    with pytest.raises(RefusalError, match="has no job_budgets"):
+        Holders(tmp_path).open_attempt(listed)
+    holders = Holders(tmp_path, job_budgets={"job": JobBudget(1000, 1e-6)})
+    holders.open_attempt([listed, listed, plan_noise(1), plan_noise(1)])
+    with pytest.raises(RefusalError, match="signature of key holder 2 is invalid"):
+        holders.release_sums()
+
+
 def test_exclusive_budget_counts_a_device_once_in_all_series(holders):
     budget = NoiseBudget(dict.fromkeys("ab", NoiseSeries(9, 9, 1.0)), is_exclusive=True)
     holders.read_noise(plan_noise(1, "a", budget), "device")

@@ -67,6 +67,9 @@ class NoisePlan(Struct, frozen=True):
     budget: NoiseBudget
     series_name: _SeriesName
     index: _SumCount
+    # Only a holder with `job_budgets` endorses such a plan. Two honest holders of the quorum then
+    # refuse every sum without noise, and every job ID that their operators have not listed.
+    is_listed: bool = False
 
     def __post_init__(self) -> None:
         if self.series_name not in self.budget.series or self.index > self.series.sum_count:
@@ -77,4 +80,5 @@ class NoisePlan(Struct, frozen=True):
         return self.budget.series[self.series_name]
 
     def compute_digest(self) -> bytes:
-        return hash_parts("noise-plan", self.budget.encode(), self.series_name, self.index)
+        fields = self.budget.encode(), self.series_name, self.index, int(self.is_listed)
+        return hash_parts("noise-plan", *fields)

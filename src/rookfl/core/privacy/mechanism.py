@@ -78,19 +78,21 @@ def compute_standard_deviation(
     return math.ceil(noise_multiplier * bound)
 
 
-def count_charged_rounds(
+def charge_sum(
     config: PrivacyConfig, account: PrivacyAccount, holder_noise: NoisePlan | None
-) -> int:
+) -> PrivacyAccount:
     """Key holders may have released sums that were never published, and those count too."""
     if account.has_holder_noise != bool(holder_noise):
         raise PrivacyViolationError("the sum's noise is not from the job's source of noise")
     if holder_noise is None:
-        return 1
+        return charge_rounds(config, account, 1)
     expected = create_noise_budget(config, account), TRAINING_SERIES
     count = holder_noise.index - account.spent_round_count
     if (holder_noise.budget, holder_noise.series_name) != expected or count < 1:
         raise PrivacyViolationError("the key holders' noise does not follow the privacy account")
-    return count
+    if not holder_noise.is_listed:
+        account = structs.replace(account, has_unlisted_sum=True)
+    return charge_rounds(config, account, count)
 
 
 def release_sum(
@@ -120,7 +122,7 @@ def release_sum(
         )
     participants = state.participants.add_round(pseudonyms, config.privacy.separation)
 
-    charged_count = count_charged_rounds(config.privacy, account, holder_noise)
+    account = charge_sum(config.privacy, account, holder_noise)
     multiplier, buffer = account.noise_multiplier, state.noise_buffer
     if holder_noise:
         multiplier = holder_noise.series.independent_multiplier
@@ -139,7 +141,6 @@ def release_sum(
     arrays = buffer, participants.tags, participants.counts
     content = tensors.encode_tensors(dict(zip(STATE_TENSOR_NAMES, arrays, strict=True)))
     digest = tensors.compute_digest(content)
-    account = charge_rounds(config.privacy, account, charged_count)
     return Release(
         mean_delta=total / denominator,
         effective_update_count=count / slice_count,

@@ -18,6 +18,8 @@ class PrivacyStatement(Struct, frozen=True):
     # Both are rounded up.
     epsilon: float
     delta: float
+    # Of all that the servers can read of the lineage's jobs. None if they must be trusted.
+    server_epsilon: float | None
     guarantee: list[str]
     assumptions: list[str]
 
@@ -36,7 +38,7 @@ def create_statement(release: Release) -> PrivacyStatement:
         )
     if not provenance.spent_delta:
         raise NoGuaranteeError(f"{subject} is an uploaded model, which no job here has trained")
-    epsilon = math.ceil(100 * provenance.spent_epsilon) / 100
+    epsilon, server_epsilon = _round_epsilon(provenance.spent_epsilon), None
     delta = float(Context(3, ROUND_CEILING).create_decimal(f"{provenance.spent_delta:.12g}"))
     guarantee = [
         f"This model was trained with device-level differential privacy, at epsilon {epsilon:g} "
@@ -52,15 +54,24 @@ def create_statement(release: Release) -> PrivacyStatement:
         "Other jobs on the same devices have budgets of their own.",
         "The choice of this version, and of the training settings, is not accounted for.",
     ]
-    if provenance.last_without_holder_noise is None:
+    if provenance.last_without_holder_noise is None and provenance.has_unlisted_sum:
+        assumptions.append(
+            "The servers are trusted. Key holders added the noise, but did not all have "
+            "job_budgets, so servers could have read sums without noise under another job ID."
+        )
+    elif provenance.last_without_holder_noise is None:
+        server_epsilon = _round_epsilon(provenance.budget_epsilon)
         guarantee.append(
-            "The guarantee also holds against the training servers. They received only masked "
-            "updates, and four key holders added the noise before any sum was readable."
+            f"The guarantee also holds against the training servers, at epsilon {server_epsilon:g}"
+            ", which includes those jobs' later rounds. The servers received only masked updates, "
+            "and four key holders added the noise before any sum was readable."
         )
         assumptions += [
             "At most one key holder cooperates with the servers or has lost its records.",
-            "Each key holder requires this budget of the job, and the app accepts only those four.",
-            "The servers see each device's number of examples.",
+            "The key holders have at all times served only the jobs in their job_budgets. They "
+            "signed that for each round of this model, and the app accepts only those four.",
+            "The servers see each device's number of examples, and whether and when it reports or "
+            "refuses. That can depend on its data, also through limits that the servers choose.",
         ]
     elif provenance.last_non_secure is None:
         assumptions.append(
@@ -68,5 +79,10 @@ def create_statement(release: Release) -> PrivacyStatement:
         )
     else:
         assumptions.append("The servers, which saw the devices' updates, are trusted.")
-    fields = release.number, model.served_file.digest, epsilon, delta
+    fields = release.number, model.served_file.digest, epsilon, delta, server_epsilon
     return PrivacyStatement(*fields, guarantee, assumptions)
+
+
+def _round_epsilon(epsilon: float) -> float:
+    """Round up, but not because a sum such as 0.1 + 0.2 has a floating-point error."""
+    return math.ceil(round(100 * epsilon, 9)) / 100

@@ -27,6 +27,10 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     last_non_secure: TrainedModel | None = None
     # The last one whose sums the servers saw without the key holders' noise.
     last_without_holder_noise: TrainedModel | None = None
+    # The sum of the private jobs' whole budgets. Servers also read the sums of later rounds.
+    budget_epsilon: float = 0.0
+    # As in `PrivacyAccount`, for any of the jobs.
+    has_unlisted_sum: bool = False
 
 
 def extend_provenance(
@@ -48,6 +52,8 @@ def extend_provenance(
         provenance,
         spent_epsilon=initial.spent_epsilon + record.privacy.spent_epsilon,
         spent_delta=initial.spent_delta + config.privacy.delta,
+        budget_epsilon=initial.budget_epsilon + config.privacy.epsilon,
+        has_unlisted_sum=initial.has_unlisted_sum or bool(record.privacy.has_unlisted_sum),
     )
 
 

@@ -46,6 +46,8 @@ class PrivacyAccount(Struct, frozen=True):
     state_digest: str | None = None
     # Like `noise_multiplier`, for evaluations. Only a job whose key holders add the noise has it.
     evaluation_multiplier: float | UnsetType = UNSET
+    # The key holders' noise of a published round has lacked `NoisePlan.is_listed`.
+    has_unlisted_sum: bool | UnsetType = UNSET
 
     @property
     def has_holder_noise(self) -> bool:

@@ -185,11 +185,11 @@ def _verify_account(manifest: Manifest, parent: Manifest, is_restore: bool) -> N
         expected = parent.privacy
     else:
         noise = (manifest.secure.noise or None) if manifest.secure else None
-        count = mechanism.count_charged_rounds(config, parent.privacy, noise)
-        expected = accounting.charge_rounds(config, parent.privacy, count)
+        expected = mechanism.charge_sum(config, parent.privacy, noise)
     _require(
         account.noise_multiplier == expected.noise_multiplier
         and account.evaluation_multiplier == expected.evaluation_multiplier
+        and account.has_unlisted_sum == expected.has_unlisted_sum
         and account.spent_round_count == expected.spent_round_count
         and (manifest.plan is not None or account.state_digest == expected.state_digest)
         # Another release of the accounting library may differ in the last digits.

@@ -115,7 +115,8 @@ class KeyHolderClient:
     ) -> AttemptKeys:
         """Earlier attempts continue until a report is registered with these keys.
 
-        The result has `noise` with the first index, from its own on, that no holder has used.
+        The result has `noise` with the first index, from its own on, that no holder has used. It
+        has `is_listed` if every holder that answers has `job_budgets`.
         """
 
         async def create_key(index: int) -> messages.CreatedKey:
@@ -141,9 +142,11 @@ class KeyHolderClient:
                 f"the key holders have used all {last_index} {noise.series_name} sums of the "
                 f"privacy budget of job ID {attempt.job_id!r}"
             )
-        if noise and last_index >= noise.index:
-            noise = structs.replace(noise, index=last_index + 1)
-            return await self.create_attempt_keys(attempt, quorum, tensor_digest, noise)
+        if noise:
+            is_listed = all(reply.has_job_budgets for reply in replies.values())
+            index = max(noise.index, last_index + 1)
+            if (usable := structs.replace(noise, index=index, is_listed=is_listed)) != noise:
+                return await self.create_attempt_keys(attempt, quorum, tensor_digest, usable)
         keys = tuple(reply.key for reply in replies.values())
         policy = combine_policies(reply.policy for reply in replies.values())
         counts = {index: reply.listed_device_count for index, reply in replies.items()}

@@ -42,6 +42,7 @@ class CreatedKey(Struct, frozen=True):
     listed_device_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
     # Of the series of `noise`. The key is unusable unless `noise` has a larger index.
     last_noise_index: Annotated[int, Meta(ge=0, le=MAX_SUM_COUNT)] | None = None
+    has_job_budgets: bool = False
 
 
 class RegisterReports(Struct, frozen=True, tag=True):

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 from rookfl.cli.common.options import CommandError
 from rookfl.cli.main import app
 from rookfl.core.masking.noise_plans import NoiseBudget, NoisePlan, NoiseSeries
-from rookfl.core.privacy import accounting, holder_noise
+from rookfl.core.privacy import accounting, holder_noise, mechanism
 from rookfl.core.privacy.statements import NoGuaranteeError, create_statement
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.provenance import Provenance, extend_provenance
@@ -117,6 +117,33 @@ def create_release(*tables):
         record = VersionRecord(1, 1, "", "digest", 1, None, None, privacy=account)
         provenance = extend_provenance(provenance, "job", config, record)
     return Release(3, ReleasedModel("job", 1, "digest", 1), provenance=provenance)
+
+
+def state_rounds(*listed_flags):
+    """Return the statement of a secure job after one round per flag, of 12 that it may have."""
+    privacy = {"epsilon": 2, "delta": 1e-9, "round_count": 12, "min_separation": 3}
+    config = convert_job_config({"privacy": privacy, "secure_aggregation": {}})
+    account = accounting.open_account(config.privacy, has_holder_noise=True)
+    budget = accounting.create_noise_budget(config.privacy, account)
+    for index, is_listed in enumerate(listed_flags, 1):
+        noise = NoisePlan(budget, "training", index, is_listed)
+        account = mechanism.charge_sum(config.privacy, account, noise)
+    record = VersionRecord(1, 1, "", "digest", 1, None, None, privacy=account)
+    provenance = extend_provenance(Provenance(), "job", config, record)
+    return create_statement(Release(1, ReleasedModel("job", 1, "digest", 1), provenance=provenance))
+
+
+def test_guarantee_against_servers_includes_the_rounds_after_the_release():
+    statement = state_rounds(True, True)
+    assert statement.epsilon < 1.5 < statement.server_epsilon == 2
+    assert "against the training servers, at epsilon 2," in statement.guarantee[-1]
+
+
+def test_one_round_without_job_budgets_ends_the_guarantee_against_servers():
+    statement = state_rounds(True, False, True)
+    assert statement.server_epsilon is None
+    assert "servers" not in " ".join(statement.guarantee)
+    assert "job_budgets" in statement.assumptions[-1]
 
 
 def test_statement_covers_the_whole_lineage_and_its_weakest_job():
