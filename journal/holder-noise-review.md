@@ -61,6 +61,8 @@ The baseline's accuracy is 0.55 there. At 0.2, the same intervals need nearly th
 | D1 counts published rounds | It missed the devices of a lost sum. | D4 applies the separation to every list with three endorsers. |
 | P8 | It flagged a correct refusal for the participation limit. | S4 allows it only after an endorsed list within the separation. |
 
+`python -m tests.robustness --seed 4703`, whose secure job is private, had no violation with these checks. Constructed histories show that S4 and the separation can fail; the checks of the noise and the tail have no such test.
+
 ## Limits
 
 - A holder that has lost its disk is the one faulty holder for the rest of a job with the default separation. A second loss ends the enforcement of the participation limit, and nothing reports that.
