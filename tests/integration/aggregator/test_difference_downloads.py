@@ -1,6 +1,7 @@
 """Previews, catch-ups and differences on a real cluster, across a restart and a rollback."""
 
 import asyncio
+import json
 import socket
 from urllib.parse import urlsplit
 
@@ -14,7 +15,8 @@ from rookfl.protocol.device import Assignment, Invitation
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.tensors import compute_digest
 from testkit.cdn import set_download_url
-from testkit.jobs import Device, Job, create_config, send_request
+from testkit.jobs import Device, Job, create_config, encode_values, send_request
+from testkit.operations import run_command
 from tests.integration.aggregator.invitations import (
     REPORTED_SPEED,
     VALUE_COUNT,
@@ -151,6 +153,38 @@ async def test_devices_train_ahead_of_a_published_average(create_job):
     offset = decode_quantized(content)["w"] - versions[-1]
     assert record.copy_lookahead == pytest.approx(0.35 * 5 / 6)
     assert offset @ step / (step @ step) == pytest.approx(record.copy_lookahead, abs=0.05)
+
+
+async def test_accelerated_optimizer_is_toggled_and_rolled_back_in_a_running_job(create_job):
+    settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
+    model = {"w": draw_values(0, 0.1)["w"].reshape(128, -1)}
+    job = await create_job(4, 4, model, optimizer=AdaptiveConfig(), **settings)
+    await open_round(job, await invite_cohort(job, "first"))
+    chance_metrics = {"accuracy": 0.01, "loss": 4.6}
+
+    async def publish_version(version, is_next_accelerated):
+        cohort = await invite_cohort(job, f"cohort{version}")
+        await job.operator.update_config(job.job_id, {"accelerated_optimizer": is_next_accelerated})
+        content = encode_values({"w": draw_values(version, STEP)["w"].reshape(128, -1)})
+        for phone in job.devices:
+            await phone.client.upload_update(phone.assignment, content, 1, metrics=chance_metrics)
+        await job.wait_for_values(version)
+        await open_round(job, cohort)
+        return (await job.operator.get_job(job.job_id)).latest
+
+    schedule = [False, True, True, False, True, True]
+    records = [await publish_version(*item) for item in enumerate(schedule, 1)]
+    assert [bool(record.copy_lookahead) for record in records] == [False, *schedule[:-1]]
+
+    cohort = await invite_cohort(job, "restored")
+    assert not (await job.operator.roll_back_job(job.job_id, 4)).latest.copy_lookahead
+    await open_round(job, cohort)
+    restored = [await job.operator.get_model(job.job_id, version) for version in (4, 7)]
+    assert restored[0] == restored[1]
+    records = [await publish_version(version, True) for version in (8, 9)]
+    assert [bool(record.copy_lookahead) for record in records] == [False, True]
+    report = json.loads(await run_command(job, "verify", job.job_id, "--json"))
+    assert (report["rederived_versions"], report["failed_versions"]) == (list(range(1, 10)), {})
 
 
 async def test_urls_name_the_cdn_and_a_device_falls_back_to_its_entry_urls(tmp_path, transport):
