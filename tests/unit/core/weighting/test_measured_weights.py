@@ -123,6 +123,19 @@ def test_reference_rejects_weights_of_other_statistics():
     assert check_weights(fleet.manifest, GroupStatistics())
 
 
+def test_reference_uses_the_interruption_statistics_only_if_a_member_reports_a_rate():
+    fleet = Fleet(Group(period_count=8), Group(completion_rate=0.3))
+    fleet.run_rounds(2)
+    for period_count in (8, 0):
+        groups = fleet.state.groups
+        fleet.groups = Group(period_count=period_count), Group(completion_rate=0.3, download=2e5)
+        fleet.run_rounds(1)
+        missing = groups.missing | {"interruptions=0": (0, 1000)}
+        errors = check_weights(fleet.manifest, msgspec.structs.replace(groups, missing=missing))
+        assert bool(errors) == bool(period_count)
+    assert check_weights(fleet.manifest, GroupStatistics())
+
+
 def test_private_job_corrects_dropout():
     shares = Fleet(Group(), Group(completion_rate=0.3, download=2e5), **PRIVATE).run_rounds()
     assert shares[1] == pytest.approx(0.5, abs=0.04)
