@@ -17,7 +17,10 @@ Tests use SeaweedFS 4.18 behind a fault proxy. Nothing has run against AWS.
 | 5xx and dropped connections are retried | obstore's `RetryConfig`; tested | A retried conditional write can fail against its own first attempt, so the content is compared |
 
 Wrong guesses: `client_options` replaces the options from the environment, so `AWS_ALLOW_HTTP` is passed on explicitly. obstore's timeout includes the body, so a blob of 3 GiB is read in ranges of 5 MiB.
+SeaweedFS answers a read in an absent bucket with `NoSuchKey`, and creates the bucket at an administrator's first write. A misspelled bucket thus looked like an empty backup, so the first absent key is now followed by a listing.
 SeaweedFS's services talk through Unix sockets in `/tmp` that are named by port alone, so a loopback address of its own does not separate two servers.
+
+Without credentials, obstore asks the instance metadata service, with the usual retries. Its error names only that URL, so the variables' names are added. That path is known from the library's source, and tested with a mock.
 
 ## One code path
 

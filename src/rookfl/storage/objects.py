@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import textwrap
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -24,6 +25,10 @@ RETRY_SECONDS = 30.0
 PART_SIZE = 5 * 2**20
 
 _CONCURRENT_PART_COUNT = 4
+# obstore's error quotes the whole of an invalid response.
+_MAX_SUMMARY_LENGTH = 1000
+# Without credentials in the environment, obstore requests this from the instance metadata service.
+_METADATA_TOKEN_PATH = "/latest/api/token"
 _URL_PATTERN = re.compile(r"s3://([\w-][\w.-]*)((?:/(?!\.\.?(?:/|$))[\w.=:+@-]+)*)/?", re.ASCII)
 
 
@@ -52,15 +57,17 @@ class ObjectStore:
             )
         self.url = url.removesuffix("/")
         self._bucket, self._prefix = match[1], match[2].removeprefix("/") or None
+        self._is_bucket_checked = False
         with self._translate_errors("connect"):
             self._client = self._create_client(TIMEOUT_SECONDS)
 
     def read_object(self, key: str) -> StoredObject | None:
-        """Return None if the object or the bucket is absent."""
+        """Return None if the object is absent from a bucket that exists."""
         with self._translate_errors(f"read {key}"):
             try:
                 response = self._client.get(key)
             except FileNotFoundError:
+                self._check_bucket()
                 return None
             size, etag = response.meta["size"], response.meta["e_tag"]
             if size <= PART_SIZE:
@@ -121,6 +128,12 @@ class ObjectStore:
         with self._translate_errors(f"delete {len(keys)} objects"):
             self._client.delete(keys)
 
+    def _check_bucket(self) -> None:
+        """A read reports an absent bucket as an absent key, but a listing fails."""
+        if not self._is_bucket_checked:
+            self.has_objects("")
+            self._is_bucket_checked = True
+
     def _create_client(self, timeout_seconds: float) -> S3Store:
         return S3Store(
             self._bucket,
@@ -143,5 +156,8 @@ class ObjectStore:
             causes = re.findall(r'message: "(.*)"|\b(TimedOut|BadScheme)\b', details)
             cause = f" ({''.join(causes[-1])})" if causes else ""
             cause = cause.replace("BadScheme", "an http:// endpoint needs AWS_ALLOW_HTTP=true")
-            message = f"object store {self.url}: cannot {action}: {' '.join(summary.split())}"
-            raise ObjectStoreError(message + cause) from error
+            if _METADATA_TOKEN_PATH in summary:
+                cause += "; no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            summary = textwrap.shorten(summary, _MAX_SUMMARY_LENGTH)
+            message = f"object store {self.url}: cannot {action}: {summary}{cause}"
+            raise ObjectStoreError(message) from error

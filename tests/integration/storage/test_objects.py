@@ -4,8 +4,10 @@ import contextlib
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
+from obstore.exceptions import GenericError
 
 from rookfl.storage import object_lock, objects
 from rookfl.storage.object_lock import ObjectLock
@@ -56,6 +58,23 @@ def test_failure_names_the_store(s3_url, s3_proxy, monkeypatch, fault, cause):
     s3_proxy.select_fault = lambda method, path: fault
     with pytest.raises(ObjectStoreError, match=f"object store {s3_url}: cannot read a: .*{cause}"):
         ObjectStore(s3_url).read_object("a")
+
+
+def test_invalid_listing_raises_a_short_error(s3_url, s3_proxy):
+    store = ObjectStore(s3_url)
+    for index in range(5):
+        store.write_object(f"a/{index}", b"")
+    s3_proxy.select_fault = lambda method, path: "wrong_bytes"
+    with pytest.raises(ObjectStoreError, match="invalid list response") as raised:
+        store.list_objects("a")
+    assert len(str(raised.value)) < 1200
+
+
+def test_failed_request_for_instance_credentials_names_the_variables(s3_url):
+    store, message = ObjectStore(s3_url), "Error performing PUT http://127.0.0.1/latest/api/token"
+    store._client = Mock(get=Mock(side_effect=GenericError(message)))
+    with pytest.raises(ObjectStoreError, match="no credentials: set AWS_ACCESS_KEY_ID"):
+        store.read_object("a")
 
 
 def test_stopped_server_is_named(s3_url, s3_proxy, monkeypatch):

@@ -11,6 +11,7 @@ from rookfl.cluster.backup.expiry import expire_absent_jobs, expire_blobs
 from rookfl.cluster.backup.files import read_backup
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
+from rookfl.cluster.directory import NODE_FILE
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.storage import objects
@@ -40,6 +41,42 @@ async def test_commands_use_a_bucket(create_cluster, transport, s3_url, tmp_path
     await run_rookfl("backup", "expire", s3_url, job.job_id, "--all")
     names = ObjectStore(s3_url).list_objects("")
     assert {name.split("/")[0] for name in names} == {"audit", "backup.lock"}
+
+
+async def test_salvage_resumes_in_a_bucket_and_is_restored(
+    create_cluster, transport, s3_url, s3_proxy
+):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    earlier_backup = await back_up_job(job.operator, job.job_id, s3_url)
+    digest = (await publish_versions(job, 2))[2].model_digest
+    await asyncio.to_thread(job.cluster.stop)
+    node_file = job.cluster.directory / job.cluster.coordinator_names[0] / NODE_FILE
+
+    s3_proxy.select_fault = lambda method, path: (
+        method == "PUT" and f"/{job.job_id}/1/" in path and "unavailable"
+    )
+    output = await run_rookfl("backup", "salvage", node_file, s3_url, expected_code=1)
+    assert f"error: object store {s3_url}: cannot write blobs/" in output
+    assert read_backup(s3_url, job.job_id) == earlier_backup
+
+    s3_proxy.select_fault = lambda method, path: None
+    assert "saved up to version 2" in await run_rookfl("backup", "salvage", node_file, s3_url)
+    operator = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport).operator
+    assert (await restore_job(operator, job.job_id, s3_url)).latest.model_digest == digest
+    assert (await operator.verify_version(job.job_id, 2)).is_rederived
+
+
+async def test_absent_bucket_is_not_an_empty_backup(create_job, s3_proxy):
+    job, url = await create_job(1, 1), "s3://misspelled-bucket/backup"
+    with pytest.raises(ObjectStoreError, match="NoSuchBucket"):
+        await restore_job(job.operator, job.job_id, url)
+    with pytest.raises(ObjectStoreError, match="NoSuchBucket"):
+        await back_up_job(job.operator, job.job_id, url)
+    with pytest.raises(ObjectStoreError, match="NoSuchBucket"):
+        DirectoryArchive(url).read_blob(job.job_id, 0, "0" * 64)
+    # SeaweedFS creates a bucket at its first write.
+    assert {method for method, _ in s3_proxy.requests} == {"GET"}
 
 
 async def test_wrong_bucket_or_credentials_are_named(create_job, s3_url, monkeypatch):
