@@ -105,6 +105,10 @@ The URL has a keyed tag, because the rate shows the size of the fleet. `exodus`,
 
 The model's invited cohorts lose no members. [The bug](bugs/sleeping-devices-delay-rounds.md) remains as a limit without a CDN.
 
+**A stale rate.** At first a rate had no time. A device reads it before each check-in, so a CDN that ignored `max-age` overrode every later reply:
+with the cached period of a pause, the job got that pause's supply whatever the leader decided. A rate now has its cluster time, and one older than 60 s counts as a failed read.
+A wrong clock then costs only the recall. A URL per period would need no change in the clients, but old schedules would spread the reads over thousands of URLs.
+
 ## Connections
 
 Per invitation in the model, once the fleet has arrived, with phones that leave after their round. A selector's redirect adds about 0.25 to the last two.

@@ -12,11 +12,13 @@ CHECK_IN_SCENARIO_FAULTS = {
     "held_error": [("check_in", "held_error")],
     "own_slot": [("check_in", "own_slot")],
     "slot_rate": [("check_in", "slot_rate")],
+    "stale_rate": [("check_in", "stale_rate")],
 }
 RATE_PATH = "/v1/cdn/rates/job/tag"
-RATE = {"period_seconds": 250, "wake_period_seconds": 62.5, "lifetime_seconds": 300}
 
 _KEY, _PERIOD_SECONDS = bytes(range(16)), 1000
+# By scenario: the period and the age of the rate on the CDN.
+_RATE_SECONDS = {"slot_rate": (250, 0), "stale_rate": (1_000_000, 3600)}
 # The slot comes this long after the rejection, whose retry window is for other programs.
 _SLOT_SECONDS, _RETRY_SECONDS = 2, 10
 # Together they are longer than a client's timeout.
@@ -27,7 +29,9 @@ async def answer_check_in(exchange, fault, other_url):
     """Send the program to `other_url`: after a hold, or at a slot that it must compute."""
     request = exchange.request
     if fault != "held_error":
-        schedule = _create_schedule(f"http://{request.host}" if fault == "slot_rate" else None)
+        schedule = _create_schedule(fault)
+        if fault in _RATE_SECONDS:
+            schedule["rate_url"] = f"http://{request.host}{RATE_PATH}?scenario={fault}"
         retry = {"min_seconds": _RETRY_SECONDS, "max_seconds": _RETRY_SECONDS}
         slots = [schedule | {"url": other_url}]
         return web.json_response({"status": "rejected", "retry": retry, "slots": slots})
@@ -43,18 +47,29 @@ async def answer_check_in(exchange, fault, other_url):
     return response
 
 
-def _create_schedule(cdn_url):
-    """Its `next_slot_time` has expired. With `cdn_url`, only `RATE` gives it a slot soon."""
-    slot_seconds = RATE["period_seconds"] if cdn_url else _PERIOD_SECONDS
+def create_rate(scenario):
+    period_seconds, age_seconds = _RATE_SECONDS[scenario]
+    return {
+        "period_seconds": period_seconds,
+        "wake_period_seconds": period_seconds / 4,
+        "lifetime_seconds": SLOT_LIFETIME_SECONDS,
+        "time": _create_schedule(scenario)["time"] - age_seconds,
+    }
+
+
+def _create_schedule(scenario):
+    """Its `next_slot_time` has expired. In `slot_rate`, only the rate gives it a slot soon."""
+    needs_rate = scenario == "slot_rate"
+    slot_seconds = _RATE_SECONDS[scenario][0] if needs_rate else _PERIOD_SECONDS
     for start_time in itertools.count(100_000, 100):
         time = find_slots(_KEY, slot_seconds, start_time).next_time - _SLOT_SECONDS
         slots = find_slots(_KEY, _PERIOD_SECONDS, time)
-        is_idle = not cdn_url or slots.next_time > time + 100
+        is_idle = not needs_rate or slots.next_time > time + 100
         if is_idle and slots.last_time < time - 2 * SLOT_LIFETIME_SECONDS:
             break
     schedule = {"key": _KEY.hex(), "period_seconds": _PERIOD_SECONDS, "time": time}
-    cdn_fields = {"rate_url": f"{cdn_url}{RATE_PATH}", "wake_period_seconds": slot_seconds}
-    return schedule | {"next_slot_time": 0} | (cdn_fields if cdn_url else {})
+    cdn_fields = {"wake_period_seconds": slot_seconds} if scenario in _RATE_SECONDS else {}
+    return schedule | {"next_slot_time": 0} | cdn_fields
 
 
 def check_second_check_in(proxy, name):

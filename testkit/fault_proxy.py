@@ -13,7 +13,12 @@ from aiohttp import web
 
 from rookfl.protocol.cdn import create_file_cipher
 from rookfl.protocol.device import CDN_FILE_PATH, SPEED_TEST_PATH
-from testkit.check_in_conformance import CHECK_IN_SCENARIO_FAULTS, RATE, RATE_PATH, answer_check_in
+from testkit.check_in_conformance import (
+    CHECK_IN_SCENARIO_FAULTS,
+    RATE_PATH,
+    answer_check_in,
+    create_rate,
+)
 from testkit.waiting import wait_until
 
 REQUEST_KINDS = {"POST": "check_in", "PUT": "upload", "DELETE": "abort"}
@@ -136,7 +141,7 @@ class FaultProxy:
         headers = request.headers.copy()
         key = None
         if exchange.kind == "rate":
-            return web.json_response(RATE)
+            return web.json_response(create_rate(request.query["scenario"]))
         if fault in CHECK_IN_SCENARIO_FAULTS:
             return await answer_check_in(exchange, fault, self.urls[index - 1])
         if exchange.kind == "cdn":

@@ -144,7 +144,7 @@ class PacingModel:
                 self.job.pacing.period_seconds,
                 self.job.pacing.lifetime_seconds,
             )
-            rate = SlotRate(seconds, get_wake_period(seconds, True), lifetime_seconds)
+            rate = SlotRate(seconds, get_wake_period(seconds, True), lifetime_seconds, time)
             device.schedule = apply_rate(device.schedule, rate, time)
         if find_slot_time(device.schedule, time) <= time:
             return True

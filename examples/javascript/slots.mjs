@@ -3,6 +3,9 @@
 import { sleepSeconds } from "./transport.mjs";
 
 const MIN_PERIOD_SECONDS = 0.2718;
+const MAX_PERIOD_SECONDS = 2 ** 24;
+// A CDN that serves an older rate would override the period of every later reply.
+const MAX_RATE_AGE_SECONDS = 60;
 const LIFETIME_SECONDS = 300;
 const PUNCTUAL_SECONDS = 10;
 // Below the distance of any two slots.
@@ -43,8 +46,9 @@ async function findWakeTime(schedule, now) {
 }
 
 async function applyRate(schedule, rate, now) {
-  const { period_seconds, wake_period_seconds, lifetime_seconds } = rate ?? {};
-  if (Math.min(period_seconds, wake_period_seconds) >= MIN_PERIOD_SECONDS) {
+  const { period_seconds, wake_period_seconds, lifetime_seconds, time } = rate ?? {};
+  const isPeriod = (seconds) => seconds >= MIN_PERIOD_SECONDS && seconds <= MAX_PERIOD_SECONDS;
+  if (time >= now - MAX_RATE_AGE_SECONDS && [period_seconds, wake_period_seconds].every(isPeriod)) {
     let firstTime = (await findSlotTime(schedule, now)) - TOLERANCE_SECONDS;
     if (period_seconds < schedule.period_seconds) firstTime = Math.min(firstTime, schedule.time);
     const slots = await findSlots(schedule.key, period_seconds, Math.max(now, firstTime));

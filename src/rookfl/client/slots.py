@@ -9,6 +9,8 @@ from rookfl.protocol.device import SlotRate, SlotSchedule
 
 # Below the distance of any two slots.
 _TOLERANCE_SECONDS = 0.01
+# A CDN that serves an older rate would override the period of every later reply.
+_MAX_RATE_AGE_SECONDS = 60.0
 
 
 class SlotState(Struct, frozen=True, array_like=True):
@@ -42,7 +44,7 @@ def find_wake_time(schedule: SlotSchedule, now: float) -> float:
 
 def apply_rate(schedule: SlotSchedule, rate: SlotRate | None, now: float) -> SlotSchedule:
     """Return the schedule after a read of its `rate_url`, for which None is a failure."""
-    if rate is None:
+    if rate is None or rate.time < now - _MAX_RATE_AGE_SECONDS:
         return structs.replace(schedule, time=now + _TOLERANCE_SECONDS)
     first_time = find_slot_time(schedule, now) - _TOLERANCE_SECONDS
     if rate.period_seconds < schedule.period_seconds:

@@ -42,7 +42,7 @@ class PacingHistory:
 
     def get_rate(self, now):
         seconds = self.get_pacing(now).period_seconds
-        return SlotRate(seconds, get_wake_period(seconds, True), SLOT_LIFETIME_SECONDS)
+        return SlotRate(seconds, get_wake_period(seconds, True), SLOT_LIFETIME_SECONDS, now)
 
     def check_in(self, key, now):
         """Return the time of the slot that the server accepts, and the schedule of its reply."""
@@ -58,12 +58,12 @@ class PacingHistory:
         return slots.last_time, schedule
 
 
-def follow_schedule(history, key):
+def follow_schedule(history, key, read_rate):
     """Return the slots that a device uses, and the number of its check-ins."""
     (_, schedule), now, slot_times, check_in_count = history.check_in(key, 0), 0, set(), 0
     while (now := find_wake_time(schedule, now) + LATENCY_SECONDS) < END_TIME:
         if schedule.rate_url:
-            schedule = apply_rate(schedule, history.get_rate(now), now)
+            schedule = apply_rate(schedule, read_rate(now), now)
         if find_slot_time(schedule, now) <= now:
             slot_time, schedule = history.check_in(key, now)
             slot_times.add(slot_time)
@@ -76,7 +76,7 @@ def test_polling_finds_no_slot_that_a_sleeping_device_misses(has_cdn):
     rng, slot_count, check_in_count = random.Random(0), 0, 0
     for index in range(40):
         history, key = PacingHistory(rng, has_cdn), derive_slot_key(b"job key", str(index))
-        slot_times, count = follow_schedule(history, key)
+        slot_times, count = follow_schedule(history, key, history.get_rate)
         polled_times = {history.check_in(key, now)[0] for now in range(1, END_TIME, 3)}
         assert {time for time in polled_times if time > 0} <= slot_times
         slot_count, check_in_count = slot_count + len(slot_times), check_in_count + count
@@ -92,13 +92,23 @@ def test_cdn_calls_sleeping_devices_back():
             next_time = find_slots(key, 1000, 0).next_time
             schedule = SlotSchedule(key.hex(), 1000, 0, next_time, None, rate_url, 250)
             if (now := find_wake_time(schedule, 0) + LATENCY_SECONDS) < 50:
-                schedule = (
-                    apply_rate(schedule, SlotRate(250, 62.5, 300), now) if rate_url else schedule
-                )
+                rate = SlotRate(250, 62.5, 300, now)
+                schedule = apply_rate(schedule, rate, now) if rate_url else schedule
                 accepted = find_steered_slots(key, pacing, now, has_cdn=bool(rate_url))
                 count += find_slot_time(schedule, now) == accepted.last_time
         counts.append(count)
     assert counts == pytest.approx([20, 80], rel=0.35)
+
+
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_device_keeps_its_slots_while_the_cdn_is_stale_or_fails(is_failing, monkeypatch):
+    """The stale rate is that of a pause, whose period was far longer."""
+    history, rate = PacingHistory(random.Random(0), True), SlotRate(1e5, 25_000, 300, -100)
+    monkeypatch.setattr(history, "get_pacing", lambda _: Pacing(200))
+    for key in (derive_slot_key(b"job key", str(index)) for index in range(20)):
+        expected = follow_schedule(history, key, history.get_rate)
+        assert follow_schedule(history, key, lambda _: None if is_failing else rate) == expected
+        assert len(expected[0]) >= END_TIME // 400
 
 
 def test_device_after_an_idle_period_connects_only_with_a_valid_slot():

@@ -86,8 +86,8 @@ class CheckInPacer:
     def get_rate(self, job: Job) -> SlotRate | None:
         if not job.config.is_steered or has_finished_slots(job):
             return None
-        seconds = job.pacing.period_seconds
-        return SlotRate(seconds, get_wake_period(seconds, True), job.pacing.lifetime_seconds)
+        seconds, now = job.pacing.period_seconds, self._view.clock.get_time()
+        return SlotRate(seconds, get_wake_period(seconds, True), job.pacing.lifetime_seconds, now)
 
     def get_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
         window = self._compute_retry_window(job, slots)

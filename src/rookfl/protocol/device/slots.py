@@ -29,3 +29,5 @@ class SlotRate(Struct, frozen=True):
     wake_period_seconds: Period
     # An older slot is not valid now.
     lifetime_seconds: float
+    # The cluster time at which a node sent it, which shows whether a cached copy is stale.
+    time: float

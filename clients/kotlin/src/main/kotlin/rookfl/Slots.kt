@@ -11,6 +11,9 @@ import org.json.JSONArray
 import org.json.JSONObject
 
 private const val MIN_PERIOD_SECONDS = 0.2718
+private const val MAX_PERIOD_SECONDS = 16_777_216.0
+// A CDN that serves an older rate would override the period of every later reply.
+private const val MAX_RATE_AGE_SECONDS = 60.0
 private const val LIFETIME_SECONDS = 300.0
 private const val PUNCTUAL_SECONDS = 10.0
 // Below the distance of any two slots.
@@ -51,13 +54,15 @@ private fun findWakeTime(schedule: JSONObject, now: Double): Double {
 private fun applyRate(schedule: JSONObject, rate: JSONObject?, now: Double) {
     val seconds = rate?.findNumber("period_seconds") ?: 0.0
     val wakeSeconds = rate?.findNumber("wake_period_seconds") ?: 0.0
-    if (min(seconds, wakeSeconds) >= MIN_PERIOD_SECONDS) {
+    val isRecent = rate?.findNumber("time")?.let { it >= now - MAX_RATE_AGE_SECONDS } == true
+    val range = MIN_PERIOD_SECONDS..MAX_PERIOD_SECONDS
+    if (isRecent && seconds in range && wakeSeconds in range) {
         var firstTime = findSlotTime(schedule, now) - TOLERANCE_SECONDS
         if (seconds < schedule.getDouble("period_seconds")) {
             firstTime = min(firstTime, schedule.getDouble("time"))
         }
         val slots = findSlots(schedule.getString("key"), seconds, max(now, firstTime))
-        val lifetimeSeconds = rate?.findNumber("lifetime_seconds") ?: LIFETIME_SECONDS
+        val lifetimeSeconds = rate.findNumber("lifetime_seconds") ?: LIFETIME_SECONDS
         val isValid = slots.lastTime > max(firstTime, now - lifetimeSeconds)
         schedule.put("next_slot_time", if (isValid) slots.lastTime else slots.nextTime)
         schedule.put("period_seconds", seconds).put("wake_period_seconds", wakeSeconds)
