@@ -62,3 +62,4 @@ It waited `selection_timeout_seconds`, longer after a failover, and the rollback
 
 An evaluation whose check was reset now fails at its next selection, whatever reset it. An operator's evaluation keeps the whole timeout.
 Evaluators that reach the quorum but fill no cohort still delay training by that timeout. The tests are in `tests/state_machine/test_masked_checks.py`.
+Seeds 4701 and 4710 had both failed P18, and each then passed its one run.

@@ -29,3 +29,19 @@ Apps that have aggregators as their entry URLs are not protected, until those na
 
 The targets, a `max_round_ratio` of 1.5 and a version within 30 s of the departure, are not shown. At full size, `benchmarks.storm` did not end within a limit of 480 s on 32 cores, and its output was lost.
 Two runs with 200 invited, 20,000 phones and one selector saturated their four cores. They had 1.24 and 95 s, and after further changes 2.62 and 20 s. The 2.62 came from a cohort that was cancelled needlessly.
+
+## Installed apps and faults
+
+330 devices knew only two selectors, and a job invited 20 every 2 s, with a period of 17 s. One run of 170 s:
+
+| Devices | Rounds per device |
+|---|---|
+| 130 with the SDK of d4def0b | 4.99 |
+| 130 with held responses and stored slots | 5.24 |
+| 70 that poll every 2 s with a new token | 5.10 |
+
+No release read through a selector was stale, also right after a pause. A selector that was killed or paused for 18 s left gaps of at most 2.8 s between versions.
+For an aggregator they were 17.0 and 16.5 s, which is a round's deadline, at idle priority on a saturated machine and with `close_tail_fraction = 0`. That was not traced. A second run at normal priority had 3.3 and 3.1 s.
+
+Two limits were found by reading. `outages` names no selector, so a request to a paused one waits for the client's timeout. And a stored `url` outlives a change of
+the entry URLs, so a punctual device stays at an earlier cluster for as long as that one runs its job.

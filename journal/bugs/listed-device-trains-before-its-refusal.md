@@ -62,9 +62,13 @@ The command above, once before and twice after that change, on six cores that ot
 | After | 93 | 58.0 s | 1, the run's last: 51 of 106 members, and only 33 uploads had an answer by its deadline |
 | After | 45 to 66 | 65.0 s | 0. The cohorts had 8 to 28 of them. |
 
-**P18 still fails.** In the last run, three rollbacks within 25 s cancelled 25 s of attempts, which are excused. The other 40 s, against a limit of 35, were one round that ran to its deadline
+**P18 still failed.** In the last run, three rollbacks within 25 s cancelled 25 s of attempts, which are excused. The other 40 s, against a limit of 35, were one round that ran to its deadline
 and four selections of 2.7 to 8.6 s, two of them under a fault of the leader. Pace steering had sent the spare phones away for 12 s, and the members of each cancelled round were still busy.
-A run on idle cores has not been made. The test's phones ignore `is_summed`, so a fleet that has no quorum without them still loses a round.
+The test's phones ignore `is_summed`, so a fleet that has no quorum without them still loses a round.
+
+**A later run passed.** A separate stall after a rollback, of seeds 4701 and 4710, was [the guard's masked check](../masked-evaluations.md#a-check-stalled-the-training).
+After its fix, the command above ran once on six cores, at a load average of 40 to 60, and had 0 violations. It had five rollback commands and 29 refusals as repeated, and its longest gap
+was 57.3 s, of which the checker excused enough. The failures above predate masked checks, so that fix does not explain the pass, and the bug stays open.
 
 The tests are `test_device_of_an_earlier_sum_does_not_train`, `test_device_of_an_earlier_sum_displaces_no_other` and `test_summed_candidates.py`.
 `test_equal_list_cannot_isolate_the_device_whose_data_changed` also covers an app that ignores the field.
