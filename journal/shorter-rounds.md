@@ -63,6 +63,19 @@ Equivalent rules differ by 0.7 on a lowest dialect, so one run cannot resolve 0.
 | `fleets-3` | 51.19, **40.3** against 51.22, 41.1 |
 | `converged-0-bigram` of seed 6173, versions 171 to 180 | 54.60 against 54.68 |
 
+A tester (a model) ran six other cases at 9e81c531 and bbb45d94. A cell has versions 171 to 180, and their lowest dialect.
+
+| Case | Before | After |
+|---|---|---|
+| `slow-text-1` of seed 8821 | 57.40, 44.62 | 57.40, 44.62 |
+| `mixed-writers-3` of seed 8821 | 55.23, 48.71 | 55.25, 48.74 |
+| `aliases-4` of seed 6173 | 53.43, 49.76 | 53.46, 49.73 |
+| `scale-0` of seed 6173 | 53.53, 49.16 | 53.49, 49.14 |
+| `slow-text-2` of seed 6173 | 51.34, 36.68 | 51.34, 36.68 |
+| `tiers-4` of seed 6173 | 54.76, 41.99 | 54.70, 41.92 |
+
+Five of them are bigram models, which converge early, so they say little about deep ones.
+
 ## The floor of a short round
 
 A phone at 1 Mbit/s needs 2.6 s for its difference, 0.4 s of round trips, 0.8 s for 4 examples and 0.5 s for its rows. Nearly a tenth of the invited phones are that slow, so a lower coverage gains only 0.3 s.
