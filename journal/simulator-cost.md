@@ -102,6 +102,29 @@ processes slept for 8 ms whenever they were idle, and used 5% less. At 1.5 conne
 50 s, by calculation. **So the SDK in Python will not reach 36 s.** That needs a compiled load generator, which the test vectors and the
 conformance kit can check now that the protocol is settled. Its handshakes and records alone would cost about 20 s.
 
+### Source ports
+
+A later profile of half the size had 56% of the simulator's time in `Channel.connect`, which is almost only the system call. All phones shared
+127.0.0.1, and Linux searches its ephemeral ports for a pair of addresses. With 8,000 open connections a call took 13 to 19 µs, and with 16,000 it took 743 to 1,589 µs (four runs).
+With two source addresses it stayed at 17 or 18 µs. Slow phones pile up connections, so the cost fed itself. **Every saturated run above may include it.**
+
+Each process now binds its own loopback address. An address per phone would be more realistic, but would also let aggregators prioritize handshakes, which changes the workload.
+The patch for d4def0b's benchmark does not bind one yet, and needs that for a fair comparison.
+
+One run each, on 16 cores. The machine was busier in the first, so the difference is not only this change. Both were verified and invalid.
+
+    python -m benchmarks.production --no-slow-node --rounds 6 --aggregator-count 4 --selector-count 1 --process-count 8 \
+        --job $'cohort_size=3000\nquorum=1500\nmin_row_fraction=0.0625' --scenario $'available_count=400000\nramp_up_seconds=180'
+
+| Per round, during the arrival; afterwards | Seconds | Connections per invitation | Failed check-ins | Servers, CPU s | Simulator |
+|---|---|---|---|---|---|
+| One address | 22.7; 26.3 | 16.7; 23.1 | 36%; 56% | 81; 90 | 180; 210 |
+| An address per process | 8.6; 7.5 | 6.3; 2.5 | 24%; 4.6% | 45; 38 | 61; 43 |
+
+The 38 s are 26.0 of aggregators, 4.3 of the selector, 4.4 of coordinators and 3.3 of etcd, against a floor of 14. That suggests about 68 s for 6,000 invited.
+The aggregators' profile is flat: Numba kernels 13%, handshakes 10%, writing records 8%, reading them 6%, and no other function over 3%.
+A round still has 10 requests per invitation, of which 4 are check-ins.
+
 ### 1,000 processes
 
 A twentieth of `tests.robustness.stand_in` ran on the same four cores: 50 processes, 40,000 new phones and 300 invited. A process had

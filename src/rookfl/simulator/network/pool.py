@@ -6,6 +6,8 @@ This transport has only what simulated phones use: no proxies, and no body of un
 
 import asyncio
 import functools
+import ipaddress
+import os
 import socket
 import time
 from pathlib import Path
@@ -26,6 +28,11 @@ from rookfl.client.http.transport import (
 from rookfl.simulator.network.channel import CHANNEL_ERRORS, Channel, create_client_context
 from rookfl.simulator.network.exchange import Exchange, create_transport_error
 from rookfl.simulator.network.poller import Poller
+
+# A process ID is below 2^22, so each process has its own loopback address.
+_FIRST_SOURCE_ADDRESS = ipaddress.IPv4Address("127.64.0.0")
+# With it, `connect` chooses the port, which must then be unique only for its destination.
+_IP_BIND_ADDRESS_NO_PORT = 24
 
 
 class _Origin(NamedTuple):
@@ -99,6 +106,8 @@ class Network:
         channel = Channel(connection, self._poller)
         try:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            if address_info[4][0].startswith("127."):
+                _bind_process_address(connection)
             await channel.connect(address_info[4], self._connect_timeout_seconds)
             self._addresses[origin] = address_info
             if origin.has_tls:
@@ -107,6 +116,12 @@ class Network:
             channel.close()
             raise
         return channel
+
+
+def _bind_process_address(connection: socket.socket) -> None:
+    """Linux searches 1.4 ms for a port once a pair of addresses has about 14,000 connections."""
+    connection.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, True)
+    connection.bind((str(_FIRST_SOURCE_ADDRESS + os.getpid()), 0))
 
 
 class Pool:
