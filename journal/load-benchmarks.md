@@ -44,3 +44,19 @@ departure. Now two simulations share one population, and one of them starts late
 
 Its phones have a fixed rate and do not retry, so a refusal cannot lower the offered load. They share one source address, as in `storm`.
 Only the earlier `storm` gave each phone its own, on which an aggregator's priority of handshakes depends. Selectors do not use that priority.
+
+## Full-size runs of `time_to_target`
+
+Each is `--seed 7` on an idle 32-core machine, and was verified. The last four alternated. **They show no gain,** since the ranges overlap and every run of the new code was invalid.
+All precede the simulator's [own source addresses](simulator-cost.md#source-ports).
+
+| Commit | Phones | Seconds | Rounds | First opening, s | Phone GB | Failed check-ins |
+|---|---|---|---|---|---|---|
+| ec48c0b9 | New, no selectors | 382 | 37 | 11.6 | 423 | 15,534 |
+| d4def0b, beside contention on the host | New | 296 | 32 | 12.0 | 353 | 0 |
+| f6a4faac | Stored slots, 4 selectors | 292 | 35 | 6.1 | 390 | 18,567 |
+| d4def0b | New | 266 | 31 | 11.0 | 341 | 0 |
+| f6a4faac | Stored slots, 4 selectors | 236 | 29 | 6.2 | 315 | 17,596 |
+
+Version 5 was open for 11 s at f6a4faac and 6.9 s at d4def0b, although its budget is shorter. So the arrival's overload cancels what the early rounds should gain.
+Stored slots favour f6a4faac, because no real phone has those of a new job. The benchmark has used new phones since.
