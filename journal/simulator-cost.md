@@ -109,7 +109,7 @@ A later profile of half the size had 56% of the simulator's time in `Channel.con
 With two source addresses it stayed at 17 or 18 µs. Slow phones pile up connections, so the cost fed itself. **Every saturated run above may include it.**
 
 Each process now binds its own loopback address. An address per phone would be more realistic, but would also let aggregators prioritize handshakes, which changes the workload.
-The patch for d4def0b's benchmark does not bind one yet, and needs that for a fair comparison.
+The `d4def0b.patch` of `production` and of `time_to_target` gives that commit the same addresses, for a fair comparison.
 
 One run each, on 16 cores. The machine was busier in the first, so the difference is not only this change. Both were verified and invalid.
 

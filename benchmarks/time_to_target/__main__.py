@@ -3,6 +3,7 @@
     python -m benchmarks.time_to_target
 
 The clock starts with the phones. The last line is JSON. `hosts` does the same on separate machines.
+d4def0b.patch gives that commit's simulator the same source addresses.
 """
 
 import asyncio
