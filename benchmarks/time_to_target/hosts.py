@@ -10,6 +10,7 @@ command, and these commands only observe.
    `measure`. Set `round_trip_ms = { median = 0.001 }` in the scenario's group, because the network
    has the delay. For 0.3.0, apply `connection_per_phone_0.3.0.patch` instead.
 4. `sum-samples` gives the bytes, connections and CPU time, and `sum-phones` the dropout.
+   With the scenario's `trace_directory`, `benchmarks.time_to_target.phases` shows where the time went.
 
 For a storm, start a second `rookfl simulate` with another `seed` and `ramp_up_seconds = 60`. For
 several jobs, repeat its `--job-id`, and run one `measure --job-id` for each.
@@ -17,25 +18,22 @@ several jobs, repeat its `--job-id`, and run one `measure --job-id` for each.
 
 import asyncio
 import json
-import time
 from collections import Counter
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
-import psutil
 import tomli_w
 import typer
 
 from benchmarks.command_line import report_summary
 from benchmarks.time_to_target import measurement
+from benchmarks.time_to_target.host_samples import iterate_samples
 from rookfl.client.http.transport import HttpTransport
 from rookfl.cluster.directory import ClusterDirectory
 from rookfl.simulator.counters import Counters, sum_counters
 from testkit.clusters import create_operator
-
-_SERVER_COMMANDS = {"coordinator", "aggregator", "key-holder"}
 
 app = typer.Typer(add_completion=False, help=__doc__)
 
@@ -47,6 +45,7 @@ def write_inventory(
     data_directory: Annotated[str, typer.Option()],
     etcd_binary: Annotated[str, typer.Option()],
     process_count: Annotated[int, typer.Option(help="Aggregators per host.")] = 2,
+    selector_count: Annotated[int, typer.Option(help="Selectors per aggregator host.")] = 0,
     key_holders: Annotated[
         list[str] | None, typer.Option("--key-holder", help="HOST=PUBLIC_KEY, four times.")
     ] = None,
@@ -55,12 +54,17 @@ def write_inventory(
     """Print an inventory. Each node's name starts with its host, and each site is a domain."""
     settings = {"etcd_member": {"binary": etcd_binary}}
     coordinators = {f"{host}-c": {"host": host, "settings": settings} for host in coordinator_hosts}
-    aggregators = {
-        f"{host}-a{index}": {"host": host, "port": 8000 + 10 * index, "failure_domain": site}
-        for host, site in (text.split("=") for text in aggregator_hosts)
-        for index in range(process_count)
-    }
-    inventory = {"coordinators": coordinators, "aggregators": aggregators}
+
+    def list_nodes(letter, first_port, count):
+        return {
+            f"{host}-{letter}{i}": {"host": host, "port": first_port + 10 * i, "failure_domain": site}
+            for host, site in (text.split("=") for text in aggregator_hosts)
+            for i in range(count)
+        }
+
+    inventory = {"coordinators": coordinators, "aggregators": list_nodes("a", 8000, process_count)}
+    if selector_count:
+        inventory["selectors"] = list_nodes("s", 8100, selector_count)
     if key_holders:
         inventory["enrollment_keys"] = enrollment_keys or []
         inventory["key_holders"] = {
@@ -72,28 +76,9 @@ def write_inventory(
 
 @app.command()
 def sample_host(interface: str, duration_seconds: float) -> None:
-    """Print this machine's cumulative counters once a second, as lines of JSON."""
-    end_time, cpu_seconds = time.time() + duration_seconds, {}
-    while time.time() < end_time:
-        memory_bytes = 0
-        for process in psutil.process_iter(["cmdline", "cpu_times", "memory_info"]):
-            words = process.info["cmdline"] or [""]
-            if words[0].endswith("etcd") or _SERVER_COMMANDS & set(words):
-                cpu_seconds[process.pid] = sum(process.info["cpu_times"][:2])
-                memory_bytes += process.info["memory_info"].rss
-        network, times = psutil.net_io_counters(pernic=True)[interface], psutil.cpu_times()
-        lines = Path("/proc/net/snmp").read_text().splitlines()
-        tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:")), strict=True))
-        sample = {
-            "unix_time": time.time(),
-            "server_cpu_seconds": sum(cpu_seconds.values()),
-            "machine_cpu_seconds": sum(times) - times.idle - times.iowait - times.steal,
-            "network_bytes": network.bytes_sent + network.bytes_recv,
-            "opened_connections": int(tcp["ActiveOpens"]),
-            "server_memory_bytes": memory_bytes,
-        }
+    """Print this machine's cumulative counters four times a second, as lines of JSON."""
+    for sample in iterate_samples(interface, duration_seconds):
         print(json.dumps(sample), flush=True)
-        time.sleep(1)
 
 
 @app.command()
@@ -128,7 +113,8 @@ def sum_samples(start_unix_time: float, end_unix_time: float, sample_files: list
     totals = {}
     for path in sample_files:
         samples = [json.loads(line) for line in path.read_text().splitlines()]
-        columns = {name: np.array([sample[name] for sample in samples]) for name in samples[0]}
+        names = samples[0].keys() - {"processes", "core_count"}
+        columns = {name: np.array([sample[name] for sample in samples]) for name in names}
         times, memory = columns.pop("unix_time"), columns.pop("server_memory_bytes")
         values = {
             name: np.diff(np.interp([start_unix_time, end_unix_time], times, column))[0]

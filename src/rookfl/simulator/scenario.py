@@ -200,6 +200,7 @@ class Scenario(Settings, frozen=True):
     # It saves the simulator and the servers a handshake per check-in, so it hides their main cost.
     # Set it only to test learning on a machine with too few cores (journal/simulated-phones.md).
     shares_connections: bool = False
+    trace_directory: str | None = None
     groups: Annotated[tuple[Group, ...], Meta(min_length=1)] = (Group(),)
 
     def __post_init__(self) -> None:

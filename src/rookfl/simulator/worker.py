@@ -106,6 +106,8 @@ async def _run_slots(
             collector_task = tasks.create_task(manage_memory())
             while not scheduler.is_stopping:
                 send_report(Report(scheduler.counters))
+                if scheduler.trace:
+                    scheduler.trace.write_records()
                 await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
             await asyncio.wait([scheduler_task], timeout=_STOP_GRACE_SECONDS)
             scheduler_task.cancel()

@@ -32,10 +32,12 @@ class PhoneClock:
     measured speed. Waits for the server count in full.
     """
 
-    __slots__ = ("_lag_seconds",)
+    __slots__ = ("_lag_seconds", "own_seconds")
 
     def __init__(self) -> None:
         self._lag_seconds = 0.0
+        # The sum of its sleeps.
+        self.own_seconds = 0.0
 
     def get_time(self) -> float:
         return time.monotonic() - self._lag_seconds
@@ -52,8 +54,9 @@ class PhoneClock:
         await self.sleep_until(self.get_time() + seconds)
 
     async def sleep_until(self, end_time: float) -> None:
-        if end_time <= self.get_time():
+        if (seconds := end_time - self.get_time()) <= 0:
             return
+        self.own_seconds += seconds
         if end_time > time.monotonic():
             await _wait_for_tick(end_time)
         self._lag_seconds = time.monotonic() - end_time

@@ -8,6 +8,7 @@ from rookfl.client.http.transport import Request, Response, Transport
 from rookfl.protocol.device import CHECK_IN_PATH
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.devices.clock import PhoneClock
+from rookfl.simulator.devices.trace import RequestRecord, Trace, create_mark
 from rookfl.simulator.network.pool import PoolObserver
 
 # Opens one phone's connection pool.
@@ -23,7 +24,12 @@ class Connections:
     _transport: Transport
 
     def __init__(
-        self, create_pool: PoolFactory, round_trip_seconds: float, has_tls: bool, counters: Counters
+        self,
+        create_pool: PoolFactory,
+        round_trip_seconds: float,
+        has_tls: bool,
+        counters: Counters,
+        trace: Trace | None = None,
     ) -> None:
         self.clock = PhoneClock()
         self._pool = create_pool(self)
@@ -32,6 +38,7 @@ class Connections:
         self._handshake_seconds = (1 + has_tls) * round_trip_seconds
         self._pending_handshake_count = 0
         self._counters = counters
+        self._trace = trace
 
     async def __aenter__(self) -> None:
         self._transport = await self._pool.__aenter__()
@@ -41,8 +48,24 @@ class Connections:
         # The pool refers to this object.
         del self._pool, self._transport
 
+    def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
+        if self._trace and self._trace.is_request_sampled():
+            return self._send_traced_request(request, self._trace)
+        return self._send_request(request)
+
     @asynccontextmanager
-    async def send_request(self, request: Request) -> AsyncIterator[Response]:
+    async def _send_traced_request(self, request: Request, trace: Trace) -> AsyncIterator[Response]:
+        start, status, end = create_mark(self.clock), None, None
+        try:
+            async with self._send_request(request) as response:
+                status, end = response.status, create_mark(self.clock)
+                yield response
+        finally:
+            end = end or create_mark(self.clock)
+            trace.add_record(RequestRecord(request.method, request.url, status, start, end))
+
+    @asynccontextmanager
+    async def _send_request(self, request: Request) -> AsyncIterator[Response]:
         await self.clock.sleep(self._round_trip_seconds / 2)
         self._counters.request_count += 1
         async with self._transport.send_request(request) as response:

@@ -16,6 +16,7 @@ from rookfl.simulator.counters import Counters
 from rookfl.simulator.devices.connections import Connections
 from rookfl.simulator.devices.pacing import LinkSpeed, Pacer
 from rookfl.simulator.devices.shared_model import SharedModel
+from rookfl.simulator.devices.trace import Mark, create_mark
 from rookfl.simulator.population import Behavior, DropoutPhase, EarlyPhase
 from rookfl.simulator.scenario import Group
 
@@ -46,6 +47,8 @@ class Link:
         self.shared_models: dict[str, SharedModel] = {}
         # The monotonic time of the round's deadline.
         self.deadline = 0.0
+        # When the last byte of an update was sent.
+        self.upload_end: Mark | None = None
 
     def start_round(self, behavior: Behavior, size_ratio: float, drop_out: DropOut) -> None:
         """`size_ratio` is the job's model size over the emulated one.
@@ -141,6 +144,7 @@ class Link:
         sent_size = size if fraction is None else int(fraction * size)
         async for chunk in self._pace_body(request, sent_size):
             yield chunk
+        self.upload_end = create_mark(self.clock)
         if dropout_fraction is not None:
             await self._drop_out(DropoutPhase.UPLOAD)
         if cut_fraction is not None:

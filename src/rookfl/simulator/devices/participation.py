@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NoReturn
+from urllib.parse import urlsplit
 
 from rookfl.auth.enrollment import issue_enrolled_token
 from rookfl.auth.tokens import issue_device_token
@@ -29,6 +30,7 @@ from rookfl.simulator.devices.link import Link
 from rookfl.simulator.devices.shared_files import SharedFiles
 from rookfl.simulator.devices.shared_model import SharedModel
 from rookfl.simulator.devices.stored_slots import StoredSlots
+from rookfl.simulator.devices.trace import Mark, MemberRecord, Trace, create_mark
 from rookfl.simulator.population import DropoutPhase, EarlyPhase, Phone, Population
 from rookfl.system.serialization.hashing import hash_parts
 from rookfl.tensors import Tensors
@@ -91,6 +93,8 @@ class ProcessContext:
     def __init__(self, population: Population, counters: Counters) -> None:
         self.population = population
         self.counters = counters
+        directory = population.scenario.trace_directory
+        self.trace = Trace(Path(directory)) if directory else None
         self.delta_source = create_delta_source(population)
         self.can_evaluate = isinstance(self.delta_source, TrainedDeltaSource)
         self._shared_models = weakref.WeakValueDictionary[str, SharedModel]()
@@ -142,6 +146,9 @@ class Participation:
         self._dropout_config = scenario.groups[phone.group_index].dropout
         self._behavior = context.population.draw_behavior(phone, reply.round_id)
         self._departure_time: float | None = None
+        speeds = self._behavior.download_bytes_per_second, self._behavior.upload_bytes_per_second
+        self._record = MemberRecord(*self.round_key, *speeds)
+        self._mark_step("invited")
         link.start_round(self._behavior, size_ratio, self._drop_out)
         client.files = SharedFiles(link, context.get_shared_model)
         # A function whose time does not follow the settings has no speed per planned example.
@@ -160,6 +167,7 @@ class Participation:
         await self.check_departure()
         self._link.download_phase = EarlyPhase.PREFETCH
         await self._client.prepare_round(invitation)
+        self._mark_step("prepared")
         fraction = self._behavior.get_dropout_fraction(EarlyPhase.WAITING)
         if fraction is not None and self._departure_time is None:
             seconds = fraction * self._dropout_config.max_waiting_seconds
@@ -169,11 +177,16 @@ class Participation:
         """Raises `DropoutError`."""
         await self.check_departure()
         self._counters.assignment_count += 1
+        self._mark_step("assigned")
+        self._record.aggregator = urlsplit(assignment.update_url).netloc
+        self._record.budget_seconds = assignment.budget_seconds
         self._link.deadline = time.monotonic() + assignment.remaining_seconds
         try:
             self._client.check_assignment(assignment)
             models = await self._download_models(assignment)
+            self._mark_step("downloaded")
             update = await self._train_phone(models, self._client.fit_assignment(assignment))
+            self._mark_step("trained")
         except DeviceRefusalError as error:
             self._counters.refusals[error.code] += 1
             await self._client.decline_assignment(assignment, error)
@@ -195,6 +208,14 @@ class Participation:
                     logger.warning("job %s refuses an upload: %s", assignment.job_id, error)
             else:
                 self._counters.unknown_outcome_count += 1
+
+    def _mark_step(self, name: str, mark: Mark | None = None) -> None:
+        if self._context.trace:
+            self._record.marks.setdefault(name, mark or create_mark(self._link.clock))
+
+    def end_trace(self) -> None:
+        if self._context.trace:
+            self._context.trace.add_record(self._record)
 
     def get_disconnection_time(self) -> float:
         """Return the monotonic time at which the waiting phone closes its connection."""
@@ -248,6 +269,8 @@ class Participation:
         receipt = await self._client.upload_update(*arguments, metrics=update.metrics)
         self._counters.upload_seconds[str(math.ceil(time.monotonic() - started_at))] += 1
         self._counters.accepted_count += 1
+        self._mark_step("uploaded", self._link.upload_end)
+        self._mark_step("accepted")
         if self._behavior.duplicates_upload:
             repeated_receipt = await self._client.upload_update(*arguments, metrics=update.metrics)
             self._counters.duplicate_upload_count += 1
@@ -257,6 +280,8 @@ class Participation:
         assert self._behavior.dropout is not None
         is_silent = self._behavior.dropout.is_silent
         self._counters.dropouts[f"{phase}_{'silent' if is_silent else 'closed'}"] += 1
+        self._mark_step("vanished")
+        self.end_trace()
         self._on_dropout(*self.round_key)
         if is_silent:
             await asyncio.sleep(self._dropout_config.silent_seconds / self._time_scale)

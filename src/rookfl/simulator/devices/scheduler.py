@@ -77,6 +77,7 @@ class Scheduler:
         self._target = target
         self._create_pool = create_pool
         self._context = ProcessContext(population, self.counters)
+        self.trace = self._context.trace
         self._task_permits = asyncio.Semaphore(max_task_count)
         self._random = Random(f"scheduler/{scenario.seed}/{slot_indices.start}")
         self._start_time = time.monotonic()
@@ -151,7 +152,9 @@ class Scheduler:
         scenario = self._scenario
         round_trip_seconds = phone.round_trip_seconds / scenario.time_scale
         has_tls = self._target.urls[0].startswith("https:")
-        connections = Connections(self._create_pool, round_trip_seconds, has_tls, self.counters)
+        connections = Connections(
+            self._create_pool, round_trip_seconds, has_tls, self.counters, self.trace
+        )
         group = scenario.groups[phone.group_index]
         link = Link(connections, group, scenario.time_scale, self.counters)
         async with connections:
@@ -222,6 +225,7 @@ class Scheduler:
                 await participation.prepare_round(reply)
             else:
                 await participation.complete_assignment(reply)
+                participation.end_trace()
                 end_session(*participation.round_key)
                 return
 
