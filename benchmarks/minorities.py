@@ -19,8 +19,8 @@ from benchmarks.generality.segments import Segment, create_segment_case
 from benchmarks.generality.task import CaseTask
 from rookfl.core.config import JobConfig
 from rookfl.simulator.scenario import Distribution
+from rookfl.simulator.virtual.job import VirtualJob
 from testkit.cache import ensure_cache_directory
-from testkit.virtual_job import VirtualJob
 from testkit.workers import create_worker_pool
 
 MAX_GAP_POINTS = 3.0

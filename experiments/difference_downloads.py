@@ -19,12 +19,12 @@ from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.generality import runs
 from benchmarks.generality.cases import generate_cases
 from benchmarks.generality.task import CaseTask
-from rookfl.aggregator.downloads.copies import ModelStep
+from rookfl.copies import ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds.downloads import Grid
 from rookfl.protocol.encodings import decode_quantized, select_quantized_tensors
+from rookfl.simulator.virtual.job import VirtualJob
 from rookfl.tensors import get_schema
-from testkit.virtual_job import VirtualJob
 
 # In standard deviations: the step at which a Gaussian's codes have an entropy of 2 bits.
 _CHAIN_STEP = 1.08

@@ -8,8 +8,8 @@ import torch
 import typer
 
 from experiments.difference_downloads import create_job
-from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.aggregator.downloads.difference_encoder import encode_difference
+from rookfl.copies import ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds.downloads import FAR_PREVIEW, NEAR_PREVIEW, Grid
 from rookfl.tensors import view_tensors

@@ -17,8 +17,8 @@ from benchmarks.generality.runs import run_arm
 from rookfl.core.legacy.weighting import arrival_times
 from rookfl.core.legacy.weighting import format_3 as dropout_correction
 from rookfl.simulator.scenario import Distribution, DropoutConfig
+from rookfl.simulator.virtual.job import VirtualJob
 from testkit.cache import ensure_cache_directory
-from testkit.virtual_job import VirtualJob
 from testkit.workers import create_worker_pool
 
 

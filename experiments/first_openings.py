@@ -11,7 +11,7 @@ import typer
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from rookfl.core.config import JobConfig
-from testkit.timeline import Timeline
+from rookfl.simulator.virtual.timeline import Timeline
 
 
 class EarlyTimeline(Timeline):

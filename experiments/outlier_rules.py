@@ -22,8 +22,8 @@ from benchmarks.generality.task import CaseTask
 from rookfl.core.aggregation import outliers
 from rookfl.core.config import JobConfig
 from rookfl.core.versions.publication import derive_rollback
+from rookfl.simulator.virtual.job import VirtualJob
 from testkit.cache import ensure_cache_directory
-from testkit.virtual_job import VirtualJob
 from testkit.workers import create_worker_pool
 
 _RULE_CONSTANTS = {

@@ -30,7 +30,7 @@ from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers import dispatch
 from rookfl.core.records.manifest import LearningState, UpdateEntry
 from rookfl.simulator import model as next_word
-from testkit.codecs import Codec
+from rookfl.simulator.virtual.codecs import Codec
 
 
 class Arm(Struct, frozen=True, forbid_unknown_fields=True):

@@ -14,7 +14,7 @@ from benchmarks.generality.variants import FAULTS, FaultyTask
 from benchmarks.privacy import create_job_table
 from rookfl.core.versions.publication import derive_rollback
 from rookfl.protocol.job_config import convert_job_config
-from testkit.virtual_job import VirtualJob
+from rookfl.simulator.virtual.job import VirtualJob
 from testkit.workers import create_worker_pool
 
 

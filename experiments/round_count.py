@@ -23,8 +23,8 @@ from rookfl.core.weighting import measured_weights
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.simulator import model as next_word
 from rookfl.simulator.language import Language
+from rookfl.simulator.virtual import timeline
 from rookfl.tensors import flatten_tensors, get_schema, split_vector
-from testkit import timeline
 
 _GAP_SECONDS = 2.5
 # What the default budget leaves for training, and the effective count of a round with it.

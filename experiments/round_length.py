@@ -23,7 +23,7 @@ from rookfl.core.rounds import budget
 from rookfl.core.weighting import completion, main_effects, measured_weights, weight_limit
 from rookfl.simulator.language import DIALECT_COUNT
 from rookfl.simulator.scenario import Distribution, Group, Scenario
-from testkit import timeline
+from rookfl.simulator.virtual import timeline
 
 _GAP_SECONDS = 1.0
 _ORACLE_SETTINGS = {

@@ -19,9 +19,9 @@ from rookfl.core.config import JobConfig
 from rookfl.core.devices import work_plan
 from rookfl.core.rounds import budget
 from rookfl.simulator.model import PRESET_SIZES
+from rookfl.simulator.virtual import timeline
+from rookfl.simulator.virtual.codecs import Codec
 from rookfl.tensors import sampling
-from testkit import timeline
-from testkit.codecs import Codec
 
 TARGET_PERCENT = 55.5
 # The shapes of `large`, at a seventh of its cost.

@@ -16,10 +16,10 @@ from benchmarks.accuracy.cases import CASES
 from experiments.sampling_variants import TARGET_PERCENT, create_job
 from rookfl.core.secure import slices
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.simulator.virtual import timeline
+from rookfl.simulator.virtual.job import VirtualJob
+from rookfl.simulator.virtual.masking import VirtualMaskedSum
 from rookfl.tensors import flatten_tensors
-from testkit import timeline
-from testkit.virtual_job import VirtualJob
-from testkit.virtual_masking import VirtualMaskedSum
 
 _BUGS = {
     "nan": lambda delta, base: delta * np.nan,

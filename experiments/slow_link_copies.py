@@ -14,7 +14,7 @@ from benchmarks.generality.cases import generate_cases
 from experiments.difference_downloads import create_job
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds import downloads
-from testkit import timeline
+from rookfl.simulator.virtual import timeline
 
 _MODEL_SIZE = 2**23
 _BUDGET_QUANTILE = 0.02

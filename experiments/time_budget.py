@@ -17,7 +17,7 @@ from benchmarks.accuracy.in_process import InProcessJob
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds import arrival_history, budget, close_rule, coverage
 from rookfl.core.rounds.coverage import Coverage
-from testkit import timeline
+from rookfl.simulator.virtual import timeline
 from testkit.round_timing import Trait, time_rounds
 
 # The sizes of a download of 2 bits per value and an upload of a quarter of the rows.

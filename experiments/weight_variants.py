@@ -28,7 +28,7 @@ from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.weighting import device_classes, main_effects, measured_weights
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.simulator.scenario import Distribution
-from testkit import timeline
+from rookfl.simulator.virtual import timeline
 from testkit.cache import ensure_cache_directory
 from testkit.workers import create_worker_pool
 

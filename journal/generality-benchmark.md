@@ -13,7 +13,7 @@ The defaults of 0.3.0 were tuned on one language and one model. On new populatio
 - **Seven architectures in PyTorch, with a leading phone axis.** An architecture is a forward function
   of about ten lines, with 5,000 to 25,000 parameters. All see two context words, so the LSTM and the
   transformer differ in their optimization, but do not test long sequences.
-- **One round loop**, `testkit/virtual_job.py`, serves this benchmark and the others.
+- **One round loop**, `simulator/virtual/job.py`, serves this benchmark and the others.
 - **Evaluation scores each distinct context once**, so 288,000 held-out examples take milliseconds.
   All arms of a case invite the same phones.
 - **The control runs under the rules of format 2**, so that a new default cannot reach it. It has

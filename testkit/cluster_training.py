@@ -11,9 +11,9 @@ from threadpoolctl import threadpool_limits
 from rookfl.client.http.transport import HttpTransport
 from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.simulation import Simulation
+from rookfl.simulator.virtual.timeline import PARAMETER_COUNT
 from rookfl.tensors import decode_tensors, encode_tensors
 from testkit.clusters import create_operator, start_cluster
-from testkit.timeline import PARAMETER_COUNT
 
 JOB_ID = "accuracy"
 # The phones of the open round and of the two cohorts that are invited ahead cannot join another.

@@ -1,13 +1,10 @@
 """Four key holders' keys in memory, for tests of devices and reports that need no cluster."""
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-
-from rookfl.core.masking.descriptor import HOLDER_COUNT, Attempt, Descriptor, sign_attempt_key
+from rookfl.core.masking.descriptor import Attempt, Descriptor
 from rookfl.core.secure.parameters import EncodingParameters, create_descriptor
 from rookfl.core.secure.slices import Segment
 from rookfl.protocol.secure import envelopes, masks
-from rookfl.system.serialization.hashing import hash_parts
+from rookfl.simulator.virtual.holders import VirtualHolders
 
 ATTEMPT = Attempt("keyboard", 7, 5, "9f" * 32)
 
@@ -33,37 +30,14 @@ def create_parameters(parameter_count, **changes):
     return EncodingParameters(**{"segments": segments} | fields | changes)
 
 
-class HolderKeys:
-    """Every key follows from `name`."""
-
-    def __init__(self, name="test"):
-        indices = range(HOLDER_COUNT)
-        self.signing_keys = [
-            Ed25519PrivateKey.from_private_bytes(hash_parts("signing", name, i)) for i in indices
-        ]
-        self.decryption_keys = [
-            X25519PrivateKey.from_private_bytes(hash_parts("decryption", name, i)) for i in indices
-        ]
-        self.public_keys = [key.public_key().public_bytes_raw() for key in self.signing_keys]
-
+class HolderKeys(VirtualHolders):
     def create_descriptor(self, attempt=ATTEMPT, counts=(0, 0, 0, 0), **changes):
-        """A holder whose count is None is absent."""
-        keys = tuple(
-            sign_attempt_key(
-                self.signing_keys[index],
-                attempt,
-                index,
-                self.decryption_keys[index].public_key().public_bytes_raw(),
-                count,
-            )
-            for index, count in enumerate(counts)
-            if count is not None
-        )
+        keys = self.create_attempt_keys(attempt, counts)
         fields = {"slice_count": 3, "value_count": 128, "bits": 12, "tail_count": 3, "plan": "{}"}
         return Descriptor(attempt, keys, **fields | changes)
 
     def create_training_descriptor(self, parameters, attempt=ATTEMPT, counts=(0, 0, 0, 0)):
-        keys = self.create_descriptor(attempt, counts).attempt_keys
+        keys = self.create_attempt_keys(attempt, counts)
         return create_descriptor(parameters, attempt, keys)
 
     def open_envelope(self, descriptor, report, index):

@@ -10,7 +10,7 @@ from msgspec import Struct, structs
 from rookfl.core.devices.selection import format_stratum
 from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.manifest import LearningState
-from testkit.timeline import Timeline, VirtualPhone
+from rookfl.simulator.virtual.timeline import Timeline, VirtualPhone
 
 
 class Trait(Struct, frozen=True):

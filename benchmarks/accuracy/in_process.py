@@ -10,9 +10,9 @@ from rookfl.core.devices.selection import format_stratum
 from rookfl.simulator import factored_training
 from rookfl.simulator import model as next_word
 from rookfl.simulator.language import Language
+from rookfl.simulator.virtual.job import LocalUpdate, VirtualJob
 from rookfl.tensors import flatten_tensors, split_vector
 from testkit.cache import cache_on_disk
-from testkit.virtual_job import LocalUpdate, VirtualJob
 
 # The budget grows by the reported loss. A sample of the phones measures it at a lower cost.
 _PHONES_PER_EVALUATION = 4

@@ -11,7 +11,7 @@ from benchmarks.generality.centralized import compute_baseline, create_initial_m
 from benchmarks.generality.dataset import get_dataset
 from benchmarks.generality.task import CaseTask
 from rookfl.protocol.job_config import convert_job_config
-from testkit.virtual_job import VirtualJob
+from rookfl.simulator.virtual.job import VirtualJob
 
 ROUND_COUNT = 60
 LAST_VERSION_COUNT = 10

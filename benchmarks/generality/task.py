@@ -10,8 +10,8 @@ from benchmarks.generality.architectures import (
 )
 from benchmarks.generality.dataset import get_dataset
 from rookfl.simulator.model import parse_sgd_settings
+from rookfl.simulator.virtual.job import LocalUpdate
 from rookfl.tensors import count_parameters, get_schema, iterate_slices
-from testkit.virtual_job import LocalUpdate
 
 # More phones per call amortize PyTorch's dispatch, and fewer stay in the processor's cache.
 _CHUNK_SIZE = 192

@@ -7,8 +7,8 @@ import numpy as np
 
 from rookfl.core.config import AdamConfig, JobConfig
 from rookfl.core.optimizers.dispatch import AdamOptimizer
+from rookfl.simulator.virtual.job import VirtualJob
 from rookfl.tensors import flatten_tensors
-from testkit.virtual_job import VirtualJob
 
 # Epochs, learning rate and weight decay. The run that is best on validation authors counts.
 BASELINE_SETTINGS = [(24, 0.02, 0.03), (48, 0.01, 0.01)]

@@ -17,9 +17,9 @@ from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.text.corpus import BUILT_IN_CORPUS, count_targets
 from rookfl.simulator.text.models import ARCHITECTURES, draw_batches
 from rookfl.simulator.text.phones import WRITER_GROUP, draw_windows
+from rookfl.simulator.virtual.job import LocalUpdate, VirtualJob
 from rookfl.simulator.workloads import TextWorkload
 from rookfl.tensors import count_parameters, flatten_tensors
-from testkit.virtual_job import LocalUpdate, VirtualJob
 
 _CHUNK_SIZE = 8
 # The close rule reads the mean loss. If every phone measured it, a run would take a fifth longer.

@@ -10,7 +10,7 @@ command, and these commands only observe.
    `measure`. Set `round_trip_ms = { median = 0.001 }` in the scenario's group, because the network
    has the delay. For 0.3.0, apply `connection_per_phone_0.3.0.patch` instead.
 4. `sum-samples` gives the bytes, connections and CPU time, and `sum-phones` the dropout.
-   With the scenario's `trace_directory`, `benchmarks.time_to_target.phases` shows where the time went.
+   With the scenario's `trace_directory`, `phases.py` shows where the time went.
 
 For a storm, start a second `rookfl simulate` with another `seed` and `ramp_up_seconds = 60`. For
 several jobs, repeat its `--job-id`, and run one `measure --job-id` for each.
@@ -57,7 +57,11 @@ def write_inventory(
 
     def list_nodes(letter, first_port, count):
         return {
-            f"{host}-{letter}{i}": {"host": host, "port": first_port + 10 * i, "failure_domain": site}
+            f"{host}-{letter}{i}": {
+                "host": host,
+                "port": first_port + 10 * i,
+                "failure_domain": site,
+            }
             for host, site in (text.split("=") for text in aggregator_hosts)
             for i in range(count)
         }

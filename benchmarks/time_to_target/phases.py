@@ -75,7 +75,9 @@ def print_phone_steps(rounds, members):
     rows = []
     for previous, step in itertools.pairwise(_PHONE_STEPS):
         marks = {
-            round_id: [item.marks for item in members[round_id] if {previous, step} <= {*item.marks}]
+            round_id: [
+                item.marks for item in members[round_id] if {previous, step} <= {*item.marks}
+            ]
             for round_id in rounds
         }
         ends = [
@@ -94,7 +96,9 @@ def print_server_steps(rounds, times, durations):
     for event in {event for events in rounds.values() for event in events}:
         offsets = [np.subtract(item[event], item["is open"][0]) for item in rounds.values()]
         rows.append([event, *compute_quantiles(offsets), np.median([*map(len, offsets)])])
-    periods = [times[index + 1]["is open"][0] - item["is open"][0] for index, item in rounds.items()]
+    periods = [
+        times[index + 1]["is open"][0] - item["is open"][0] for index, item in rounds.items()
+    ]
     rows.append(["next round is open", *[np.median(periods)] * 3, 1])
     header = "Event", "50%", "90%", "Last", "Nodes"
     print_table("Nodes: seconds from the opening", header, sorted(rows, key=lambda row: row[1]))
@@ -156,7 +160,9 @@ def print_utilization(directory, windows_by_name):
         processes = defaultdict(list)
         for sample in samples:
             for process_id, item in sample["processes"].items():
-                processes[process_id, item["role"]].append(item | {"unix_time": sample["unix_time"]})
+                processes[process_id, item["role"]].append(
+                    item | {"unix_time": sample["unix_time"]}
+                )
         roles = ", ".join(sorted({role for _, role in processes}))
         for name, windows in windows_by_name.items():
             cpu, steal, disk, network = (

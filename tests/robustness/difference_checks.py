@@ -9,8 +9,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.aggregator.downloads.difference_encoder import encode_difference
+from rookfl.copies import ModelStep
 from rookfl.core.optimizers.averaging import Averaging
 from rookfl.core.rounds.downloads import FAR_PREVIEW, NEAR_PREVIEW, SPACINGS, VARIANT_COUNT, Grid
 from rookfl.core.tensor_roles import decode_model

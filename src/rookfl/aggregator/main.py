@@ -6,7 +6,6 @@ import gc
 import signal
 
 from rookfl.aggregator.cluster_key import ClusterKeyGuard
-from rookfl.aggregator.downloads.copies import compile_copy_kernels
 from rookfl.aggregator.downloads.difference_encoder import compile_encoder_kernels
 from rookfl.aggregator.monitoring import Monitoring
 from rookfl.aggregator.routes import DeviceRoutes
@@ -14,6 +13,7 @@ from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.auth.enrollment import identify_device
 from rookfl.auth.secret_files import Secret
+from rookfl.copies import compile_copy_kernels
 from rookfl.core.aggregation.masked_updates import compile_masked_kernels
 from rookfl.core.aggregation.packing import compile_packing
 from rookfl.core.aggregation.sampled_rows import compile_kernels

@@ -20,8 +20,8 @@ from rookfl.core.secure.slices import Segment
 from rookfl.core.secure.tail import count_tail_words, decode_limbs, split_tail
 from rookfl.protocol.secure import envelopes, masks
 from rookfl.protocol.secure.reports import parse_report
+from rookfl.simulator.virtual.flat_updates import flatten_update
 from rookfl.tensors import encode_tensors
-from testkit.flat_updates import flatten_update
 from testkit.masking import ATTEMPT, HolderKeys, create_parameters
 from tests.integration.client.device_programs import read_output_lines
 from tests.programs import build_kotlin_client, require_program

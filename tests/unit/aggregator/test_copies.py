@@ -6,8 +6,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.aggregator.downloads.difference_encoder import encode_difference, has_same_layout
+from rookfl.copies import ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member, ReadyReport
 from rookfl.core.records.budgets import RoundBudget

@@ -10,9 +10,9 @@ from benchmarks.accuracy.recipes import create_default_recipe
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.simulator import model as next_word
 from rookfl.simulator.language import Language
+from rookfl.simulator.virtual.codecs import Codec
+from rookfl.simulator.virtual.job import Attempt
 from rookfl.tensors import flatten_tensors, get_schema
-from testkit.codecs import Codec
-from testkit.virtual_job import Attempt
 
 
 @pytest.mark.parametrize("example_count", [1, 37, 200])

@@ -10,7 +10,7 @@ from benchmarks.real_text.__main__ import PRESETS, summarize_arm, summarize_benc
 from benchmarks.real_text.centralized import train_centrally
 from benchmarks.real_text.controls import FEDADAM_SETTINGS, create_fedadam_job
 from benchmarks.real_text.tasks import TextTask
-from testkit.virtual_job import Attempt
+from rookfl.simulator.virtual.job import Attempt
 
 
 @pytest.fixture

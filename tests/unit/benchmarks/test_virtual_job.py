@@ -7,8 +7,8 @@ from rookfl.core.records.manifest import encode_manifest
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.virtual.job import LocalUpdate, VirtualJob
 from rookfl.tensors import compute_digest, flatten_tensors
-from testkit.virtual_job import LocalUpdate, VirtualJob
 
 POPULATION = Population(Scenario())
 

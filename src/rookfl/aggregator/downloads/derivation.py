@@ -12,10 +12,10 @@ import msgspec
 from async_lru import alru_cache
 
 from rookfl.aggregator.caches import CopySettings, JobCaches, get_copy_settings
-from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.aggregator.downloads.difference_encoder import encode_difference, has_same_layout
 from rookfl.aggregator.downloads.lru_files import LruFiles
 from rookfl.aggregator.downloads.nearby_peers import NearbyPeers
+from rookfl.copies import ModelStep
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.downloads import FAR_PREVIEW, NEAR_PREVIEW, VARIANT_COUNT, Grid
 from rookfl.core.rounds.jobs import Job

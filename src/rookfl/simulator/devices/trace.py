@@ -39,7 +39,7 @@ class MemberRecord(Struct, tag="member"):
     round_id: int
     download_bytes_per_second: float
     upload_bytes_per_second: float
-    marks: dict[str, Mark] = {}  # noqa: RUF012
+    marks: dict[str, Mark] = {}
     aggregator: str = ""
     budget_seconds: float | None = None
 

@@ -15,9 +15,9 @@ from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.simulator.virtual.flat_updates import flatten_update
+from rookfl.simulator.virtual.masking import VirtualMaskedSum
 from rookfl.tensors import get_schema
-from testkit.flat_updates import flatten_update
-from testkit.virtual_masking import VirtualMaskedSum
 
 STRATUM = "en/0"
 SECURE = {"secure_aggregation": {}}

@@ -18,8 +18,8 @@ from rookfl.core.records.outliers import OutlierLimits
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.simulator.devices.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.simulator.virtual.codecs import Codec
 from rookfl.tensors import sampling
-from testkit.codecs import Codec
 from tests.unit.core.aggregation.sampled_updates import (
     CONFIG,
     PLAN,

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
-from rookfl.aggregator.downloads.copies import ModelStep
+from rookfl.copies import ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.dispatch import create_optimizer

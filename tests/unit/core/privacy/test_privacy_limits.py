@@ -8,7 +8,7 @@ from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.secure.tail import TAIL_UNIT, split_tail
 from rookfl.protocol.disclosure import can_disclose
-from testkit.flat_updates import encode_vector
+from rookfl.simulator.virtual.flat_updates import encode_vector
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import create_parameters
 from tests.unit.core.aggregation.sampled_updates import CONFIG, PLAN, encode_update, parse_update

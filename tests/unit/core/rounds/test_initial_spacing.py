@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec import UNSET
 
-from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.aggregator.downloads.difference_encoder import encode_difference
+from rookfl.copies import ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds.downloads import (
     FAR_PREVIEW,

@@ -26,9 +26,9 @@ from rookfl.core.versions import publication
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import estimate_transfer_sizes
 from rookfl.protocol.job_config import convert_job_config
-from testkit.flat_updates import encode_vector
+from rookfl.simulator.virtual.flat_updates import encode_vector
+from rookfl.simulator.virtual.masking import VirtualMaskedSum
 from testkit.masking import create_parameters
-from testkit.virtual_masking import VirtualMaskedSum
 
 VALUE_COUNT = 3001
 SCHEMA = {"a": (7,), "b": (50, 49), "c": (0,), "d": (544,)}

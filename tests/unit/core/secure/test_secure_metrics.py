@@ -10,9 +10,9 @@ from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.secure.tail import TAIL_UNIT, split_tail
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
-from testkit.flat_updates import encode_vector
+from rookfl.simulator.virtual.flat_updates import encode_vector
+from rookfl.simulator.virtual.masking import VirtualMaskedSum
 from testkit.masking import create_parameters
-from testkit.virtual_masking import VirtualMaskedSum
 from tests.unit.core.aggregation.in_process_job import SECURE, InProcessJob
 
 VALUES = np.ones(1, np.float32)

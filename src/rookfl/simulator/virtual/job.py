@@ -2,14 +2,14 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from msgspec import Struct
 
 from rookfl import tensors
-from rookfl.aggregator.downloads.copies import ModelStep
+from rookfl.copies import ModelStep
 from rookfl.core.aggregation.accumulator import Accumulator, NonFiniteUpdateError
 from rookfl.core.aggregation.kernels import wrap_vector
 from rookfl.core.aggregation.outliers import choose_relaxation, create_base_vector
@@ -21,27 +21,31 @@ from rookfl.core.aggregation.tensor_scales import (
     expand_tensor_scales,
     get_sum_schema,
 )
-from rookfl.core.config import TrainingSettings
+from rookfl.core.config import JobConfig, TrainingSettings
+from rookfl.core.devices.readiness import Member
 from rookfl.core.devices.selection import format_stratum
+from rookfl.core.devices.work_plan import WorkPlan
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.records import rounds
-from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.budgets import RoundBudget
+from rookfl.core.records.manifest import RoundPlan, decode_manifest
 from rookfl.core.records.outliers import count_outliers
 from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
 from rookfl.core.rounds.initial_spacing import set_initial_spacing
 from rookfl.core.tensor_roles import decode_model, select_tensors
 from rookfl.core.versions.publication import (
     InvalidRoundError,
+    Publication,
     create_initial_version,
     derive_version,
 )
 from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.protocol.encodings import decode_quantized, find_exact_tensors
 from rookfl.simulator.population import Behavior, Phone
-from rookfl.tensors import FloatVector, Tensors
-from testkit.codecs import Codec, DecodedSample
-from testkit.timeline import Timeline
-from testkit.virtual_masking import VirtualMaskedSum
+from rookfl.simulator.virtual.codecs import Codec, DecodedSample
+from rookfl.simulator.virtual.masking import VirtualMaskedSum
+from rookfl.simulator.virtual.timeline import Timeline, VirtualRound
+from rookfl.tensors import FloatVector, Schema, Tensors
 
 # The third value is the phone's data, which only the task reads.
 Invitation = tuple[Phone, Behavior, Any]
@@ -50,7 +54,7 @@ Invitation = tuple[Phone, Behavior, Any]
 class LocalUpdate(NamedTuple):
     """The result of `invitations[index]`. The job overwrites the flat `delta`, and keeps it."""
 
-    index: int
+    index: int  # type: ignore[assignment]
     delta: FloatVector
     example_count: int
     metrics: Mapping[str, float] | None = None
@@ -90,26 +94,36 @@ class Attempt(Struct, frozen=True):
 class VirtualJob:
     """`latest` is the last publication, and `model` its tensors. Experiments override methods."""
 
-    def __init__(self, config, initial_model, population: InvitationSource, task: Task, seed):
+    model: Tensors
+
+    def __init__(
+        self,
+        config: JobConfig,
+        initial_model: Tensors,
+        population: InvitationSource,
+        task: Task,
+        seed: int,
+    ) -> None:
         self.config, self.population, self.task, self.seed = config, population, task, seed
         self._cohort_size = config.cohort_size
-        self.last_round, self.timeline = None, Timeline(seed)
+        self.last_round: rounds.Round | None = None
+        self.timeline = Timeline(seed)
         self.set_latest(create_initial_version("virtual", config, initial_model))
         self.timeline.tensor_lengths = [tensor.size for tensor in self.model.values()]
         record = set_initial_spacing(self.latest.record, self.latest.blobs)
-        self._copies = self.create_variants(None, record.copy_spacing)
+        self._copies = self.create_variants(None, record.copy_spacing or None)
         self.timeline.has_initial_spacing = bool(self._copies)
 
-    def set_latest(self, publication):
+    def set_latest(self, publication: Publication) -> None:
         self.latest, self._copies = publication, []
         content = publication.blobs[publication.record.model_digest]
         self.model, self._roles = decode_model(self.config, content)
         self.manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
 
-    def run_attempts(self, attempt_count):
+    def run_attempts(self, attempt_count: int) -> list[Attempt]:
         return [self.run_attempt(round_id) for round_id in range(1, attempt_count + 1)]
 
-    def run_attempt(self, round_id):
+    def run_attempt(self, round_id: int) -> Attempt:
         config = self.config
         invitations = self.population.draw_invitations(round_id, self._cohort_size)
         phones = [(phone, behavior) for phone, behavior, _ in invitations]
@@ -148,9 +162,12 @@ class VirtualJob:
             accuracies=accuracies,
         )
 
-    def _close_round(self, round_id, plan, round_, columns):
+    def _close_round(
+        self, round_id: int, plan: RoundPlan, round_: VirtualRound, columns: tuple[Any, ...]
+    ) -> tuple[float, Accumulator]:
         """Return the close time and the reports. A rejected update does not fill the quorum."""
-        rejected, min_close_time = set(), 0.0
+        rejected: set[int] = set()
+        min_close_time = 0.0
         while True:
             close_time = max(min_close_time, round_.find_close_time(plan, rejected))
             counted = [index for index, time in round_.arrival_times.items() if time <= close_time]
@@ -165,28 +182,34 @@ class VirtualJob:
                 return close_time, accumulator
             rejected |= outliers
 
-    def get_stratum(self, phone):
+    def get_stratum(self, phone: Phone) -> str:
         values = map(dict(phone.attributes).get, self.config.stratum_attributes)
         return format_stratum(phone.locale, phone.link_class, values)
 
-    def get_pseudonym(self, index, phone):
+    def get_pseudonym(self, index: int, phone: Phone) -> str:
         """It decides the phone's slice in a secure job."""
         return str(index)
 
-    def plan_round(self, members, budget):
+    def plan_round(
+        self, members: Sequence[Member], budget: RoundBudget
+    ) -> tuple[RoundPlan, list[int]]:
         relaxation = choose_relaxation(self.config, self.manifest, self.last_round)
         return plan_round(self.config, self.manifest.learning_state, members, budget, relaxation)
 
-    def create_variants(self, parent, spacing):
+    def create_variants(self, parent: Publication | None, spacing: float | None) -> list[Tensors]:
         """Return the coarse copies of the latest model that phones train, if any."""
         if not spacing:
             return []
-        contents = (item and item.blobs[item.record.model_digest] for item in (self.latest, parent))
-        step = ModelStep(self.config, *contents, self.latest.record.copy_lookahead or 0)
+        record = self.latest.record
+        parent_content = parent.blobs[parent.record.model_digest] if parent else None
+        content = self.latest.blobs[record.model_digest]
+        step = ModelStep(self.config, content, parent_content, record.copy_lookahead or 0)
         files = [step.encode_copy(Grid(spacing, variant=index)) for index in range(VARIANT_COUNT)]
         return [decode_quantized(file) for file in files if file]
 
-    def iterate_uploads(self, round_id, invitations, work_plans):
+    def iterate_uploads(
+        self, round_id: int, invitations: Sequence[Invitation], work_plans: Sequence[WorkPlan]
+    ) -> Iterator[LocalUpdate]:
         """Yield each phone's `LocalUpdate` as an aggregator would decode it."""
         config, schema = self.config, tensors.get_schema(self.model)
         base = tensors.flatten_tensors(self.model).astype(np.float32)
@@ -213,7 +236,9 @@ class VirtualJob:
                 square_sum = codec.apply_sampling(update.delta, work_plans[index].row_fraction)
                 yield update._replace(index=index, added_square_sum=square_sum)
 
-    def create_accumulator(self, round_id, plan, model_schema):
+    def create_accumulator(
+        self, round_id: int, plan: RoundPlan, model_schema: Schema
+    ) -> Accumulator:
         if plan.secure:
             generator = np.random.default_rng([self.seed, round_id, 1])
             arguments = self.config, plan, self.manifest, self.model, round_id
@@ -225,8 +250,15 @@ class VirtualJob:
         )
 
     def sum_updates(
-        self, round_id, plan, invitations, strata, arrival_times, device_classes, work_plans
-    ):
+        self,
+        round_id: int,
+        plan: RoundPlan,
+        invitations: Sequence[Invitation],
+        strata: Sequence[str],
+        arrival_times: Sequence[float],
+        device_classes: Sequence[int],
+        work_plans: Sequence[WorkPlan],
+    ) -> Accumulator:
         model_schema = tensors.get_schema(self.model)
         schema = get_sum_schema(plan, model_schema)
         spans = [span for name, span in tensors.iterate_slices(model_schema) if name in schema]
@@ -238,7 +270,7 @@ class VirtualJob:
                 delta = np.concatenate([delta[span] for span in spans])
             if plan.tensor_scales:
                 delta = delta * factors
-            if plan.secure:
+            if isinstance(accumulator, VirtualMaskedSum):
                 pseudonym = self.get_pseudonym(index, invitations[index][0])
                 report = strata[index], example_count, metrics, device_classes[index]
                 accumulator.add_delta(str(index), pseudonym, delta, *report)
@@ -262,8 +294,12 @@ class VirtualJob:
         accumulator.flush_updates()
         return accumulator
 
-    def derive_version(self, round_id, plan, accumulator):
-        unmasking = accumulator.create_unmasking() if plan.secure else None
+    def derive_version(
+        self, round_id: int, plan: RoundPlan, accumulator: Accumulator
+    ) -> Publication:
+        unmasking = (
+            accumulator.create_unmasking() if isinstance(accumulator, VirtualMaskedSum) else None
+        )
         return derive_version(
             self.latest.record,
             self.latest.blobs,

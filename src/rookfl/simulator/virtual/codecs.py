@@ -2,20 +2,23 @@
 
 import functools
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
-import numba
 import numpy as np
+from numpy.typing import NDArray
 
-from rookfl.core.aggregation.kernels import EncodedDelta
+from rookfl.core.aggregation.kernels import EncodedDelta, Norms
+from rookfl.core.config import Encoding
 from rookfl.protocol.encodings import select_quantized_tensors
-from rookfl.tensors import iterate_slices, quantization, sampling
+from rookfl.system.jit.lazy_numba import njit
+from rookfl.tensors import FloatVector, IntVector, Schema, iterate_slices, quantization, sampling
 from rookfl.tensors.quantization import BLOCK_SIZE
 
 _OFFSET_COUNT = 2**16
 
 
-def count_encoded_bytes(parameter_count, encoding):
+def count_encoded_bytes(parameter_count: int, encoding: Encoding) -> int:
     if encoding == "float32":
         return 4 * parameter_count
     return math.prod(quantization.get_blocks_shape(parameter_count, encoding))
@@ -26,33 +29,40 @@ class DecodedSample(NamedTuple):
 
     dense: EncodedDelta
     added_square_sum: float
-    samples: tuple = ()
+    samples: tuple[()] = ()
 
-    def compute_norms(self):
+    def compute_norms(self) -> Norms:
         norms = self.dense.compute_norms()
         square_sum = max(0.0, norms.norm * norms.norm - self.added_square_sum)
         return norms._replace(estimated_norm=math.sqrt(square_sum))
 
-    def compute_dot_product(self, vector):
+    def compute_dot_product(self, vector: FloatVector) -> float:
         return self.dense.compute_dot_product(vector)
 
 
 class Codec:
     """Rounds a model to the nearest codes or, with a `generator`, deltas stochastically."""
 
-    def __init__(self, schema, encoding, generator=None, exact_tensors=()):
+    def __init__(
+        self,
+        schema: Schema,
+        encoding: Encoding,
+        generator: np.random.Generator | None = None,
+        exact_tensors: Sequence[str] = (),
+    ) -> None:
         names = () if encoding == "float32" else select_quantized_tensors(schema, exact_tensors)
         spans = [(span.start, span.stop) for name, span in iterate_slices(schema) if name in names]
         self._spans, self._encoding, self._uniforms = np.array(spans), encoding, None
-        self._generator, self._shapes = generator, {name: schema[name] for name in names}
-        self._plan_samples = functools.cache(self._plan_samples)
+        self._generator = generator or np.random.default_rng(0)
+        self._shapes = {name: schema[name] for name in names}
+        self._get_headers = functools.cache(self._plan_samples)
         if spans and generator and encoding != "float16":
             # Each delta reads from a random offset. New numbers would cost more than its training.
             self._uniforms = generator.random(_OFFSET_COUNT + spans[-1][1], np.float32)
             self._offset = 0
             self._max_code = np.float32(2 ** (quantization.CODE_BITS[encoding] - 1) - 1)
 
-    def apply_encoding(self, vector):
+    def apply_encoding(self, vector: FloatVector) -> None:
         """Replace the values of the flat `vector` by those that the receiver would decode."""
         if self._uniforms is not None:
             uniforms = self._uniforms[self._offset :]
@@ -65,17 +75,18 @@ class Codec:
                 blocks, self._encoding, stop - start
             )
 
-    def apply_sampling(self, vector, row_fraction):
+    def apply_sampling(self, vector: FloatVector, row_fraction: float) -> float | None:
         """Like `apply_encoding`. Return `DecodedSample.added_square_sum`, or None for no sample."""
         if row_fraction >= 1 or self._uniforms is None or not np.isfinite(vector.sum()):
-            return self.apply_encoding(vector)
+            self.apply_encoding(vector)
+            return None
         arguments = self._max_code, self._uniforms[self._offset :], sampling.NORM_OFFSET
         self._offset = int(_OFFSET_COUNT * self._generator.random())
         offsets = self._generator.random(len(self._spans))
-        headers = self._plan_samples(row_fraction)
+        headers = self._get_headers(row_fraction)
         return _sample_tensors(vector, self._spans, headers, offsets, *arguments)
 
-    def _plan_samples(self, row_fraction):
+    def _plan_samples(self, row_fraction: float) -> IntVector:
         """Return two `SampleHeader` per tensor. One with a kept count of 0 is not a choice."""
         sizes = sampling.allocate_sample_sizes(self._shapes, self._encoding, row_fraction)
         headers = np.zeros((len(self._shapes), 2, 3), np.int64)
@@ -86,8 +97,16 @@ class Codec:
         return headers
 
 
-@numba.njit(cache=True, error_model="numpy")
-def _sample_tensors(vector, spans, headers, offsets, max_code, uniforms, norm_offset):
+@njit(cache=True, error_model="numpy")
+def _sample_tensors(
+    vector: FloatVector,
+    spans: IntVector,
+    headers: IntVector,
+    offsets: NDArray[np.float64],
+    max_code: np.float32,
+    uniforms: FloatVector,
+    norm_offset: float,
+) -> float:
     """Give the result of `sampling.encode_sample`, in a tenth of its time for a small model."""
     added_square_sum = 0.0
     for index in range(len(spans)):
@@ -144,8 +163,8 @@ def _sample_tensors(vector, spans, headers, offsets, max_code, uniforms, norm_of
     return added_square_sum
 
 
-@numba.njit(cache=True, fastmath=True)
-def _compute_norms(values, row_length, is_strided):
+@njit(cache=True, fastmath=True)
+def _compute_norms(values: FloatVector, row_length: int, is_strided: bool) -> NDArray[np.float64]:
     squares = np.zeros(values.size // row_length, np.float32)
     if is_strided:
         for line in values.reshape(row_length, -1):
@@ -160,8 +179,10 @@ def _compute_norms(values, row_length, is_strided):
     return np.sqrt(squares).astype(np.float64)
 
 
-@numba.njit(cache=True, error_model="numpy")
-def _round_stochastically(vector, spans, max_code, uniforms):
+@njit(cache=True, error_model="numpy")
+def _round_stochastically(
+    vector: FloatVector, spans: IntVector, max_code: np.float32, uniforms: FloatVector
+) -> None:
     """Give the SDK's result without packing the codes, which would triple a run's CPU time."""
     bit_patterns = vector.view(np.int32)
     value_count = 0

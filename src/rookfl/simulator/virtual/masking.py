@@ -1,19 +1,24 @@
 """A secure round's sum in one process. Its masks are 0, because real ones cancel exactly."""
 
+from collections.abc import Mapping
+from typing import Any
+
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from rookfl.core.aggregation import kernels
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.metric_weights import get_metric_factors
 from rookfl.core.aggregation.planning import compute_weight, estimate_work
 from rookfl.core.aggregation.secure_rounds import Unmasking, list_updates
+from rookfl.core.config import JobConfig
 from rookfl.core.masking.descriptor import SEED_COUNT, Attempt
 from rookfl.core.masking.endorsements import compute_endorsement_message
 from rookfl.core.masking.noise_plans import TRAINING_SERIES, NoisePlan
 from rookfl.core.privacy.accounting import create_noise_budget
 from rookfl.core.privacy.holder_noise import draw_noise
-from rookfl.core.records.manifest import UpdateEntry
+from rookfl.core.records.manifest import Manifest, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierEntry
 from rookfl.core.secure import encoding, sums
 from rookfl.core.secure.parameters import (
@@ -23,27 +28,36 @@ from rookfl.core.secure.parameters import (
 from rookfl.core.secure.plans import get_max_norm
 from rookfl.core.secure.slices import get_slice_index
 from rookfl.core.secure.tail import MAX_METRIC_FACTOR
-from rookfl.tensors import get_schema
-from testkit.flat_updates import encode_vector, flatten_update
-from testkit.masking import HolderKeys
+from rookfl.simulator.virtual.flat_updates import encode_vector, flatten_update
+from rookfl.simulator.virtual.holders import VirtualHolders
+from rookfl.tensors import FloatVector, Tensors, get_schema
 
-_HOLDERS = HolderKeys()
+_HOLDERS = VirtualHolders()
 _HEADER_DIGEST = bytes(32)
 
 
 class VirtualMaskedSum(Accumulator):
     """Does the work of the phones' SDK, the aggregators and the key holders."""
 
-    def __init__(self, config, plan, parent, model, round_id, generator, noise_seed=0):
+    def __init__(
+        self,
+        config: JobConfig,
+        plan: RoundPlan,
+        parent: Manifest,
+        model: Tensors,
+        round_id: int,
+        generator: np.random.Generator,
+        noise_seed: int = 0,
+    ) -> None:
         """`parent` is the manifest of `model`."""
         self._config, self._plan, self._generator = config, plan, generator
         self._noise, account = None, parent.privacy
-        if account and account.has_holder_noise:
+        if config.privacy and account and account.has_holder_noise:
             budget = create_noise_budget(config.privacy, account)
             self._noise = NoisePlan(budget, TRAINING_SERIES, account.spent_round_count + 1)
         self.parameters = create_encoding_parameters(config, plan, get_schema(model), self._noise)
         attempt = Attempt(parent.job_id, round_id, parent.version, parent.model_digest)
-        keys = _HOLDERS.create_descriptor(attempt).attempt_keys
+        keys = _HOLDERS.create_attempt_keys(attempt)
         self.descriptor = create_descriptor(self.parameters, attempt, keys)
         self._base_vector = flatten_update(self.parameters, model)
         self._pair_secrets = [f"{noise_seed}/{i}".encode() for i in range(SEED_COUNT)]
@@ -52,7 +66,16 @@ class VirtualMaskedSum(Accumulator):
         self._tensor_spans = encoding.list_tensor_spans(self.parameters, model)
         super().__init__(sums.get_sum_length(self.descriptor))
 
-    def add_delta(self, key, pseudonym, delta, stratum, example_count, metrics, device_class=0):
+    def add_delta(
+        self,
+        key: str,
+        pseudonym: str,
+        delta: FloatVector,
+        stratum: str,
+        example_count: int,
+        metrics: Mapping[str, float] | None,
+        device_class: int = 0,
+    ) -> None:
         """`delta` is flat and has the plan's tensor rules. `key` indexes the reports."""
         config, parameters = self._config, self.parameters
         weight = compute_weight(config, self._plan, stratum, example_count, 0.0, device_class)
@@ -80,11 +103,11 @@ class VirtualMaskedSum(Accumulator):
         )
         return None
 
-    def add_words(self, slice_index, body, tail):
+    def add_words(self, slice_index: int, body: NDArray[Any], tail: NDArray[Any]) -> None:
         self.total[slice_index * body.size :][: body.size] += body
         self.total[-2 * tail.size :] += sums.split_tail_words(tail.view(np.uint64))
 
-    def create_unmasking(self):
+    def create_unmasking(self) -> Unmasking:
         """Return the key holders' release. One entry takes the checksum of the whole sum."""
         descriptor = self.descriptor
         for key, entry in list(self.entries.items())[:1]:
@@ -99,7 +122,8 @@ class VirtualMaskedSum(Accumulator):
             np.zeros((descriptor.slice_count, descriptor.tail_count), np.uint64),
         )
         words = mask_sums.words.reshape(-1)
-        for secret in self._pair_secrets if self._noise else ():
-            noise = draw_noise(secret, "", self._noise, get_max_norm(descriptor), words.size)
-            words -= noise.view(np.uint32)
+        if self._noise:
+            for secret in self._pair_secrets:
+                noise = draw_noise(secret, "", self._noise, get_max_norm(descriptor), words.size)
+                words -= noise.view(np.uint32)
         return Unmasking(descriptor, _HEADER_DIGEST, signatures, mask_sums, self._noise)

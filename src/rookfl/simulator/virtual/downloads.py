@@ -1,8 +1,14 @@
 """The sizes of a phone's downloads on the virtual clock (journal/difference-downloads.md)."""
 
 import math
+from typing import TYPE_CHECKING
 
+from rookfl.core.config import JobConfig
+from rookfl.core.devices.readiness import ReadyReport
 from rookfl.core.rounds import downloads
+
+if TYPE_CHECKING:
+    from rookfl.simulator.virtual.timeline import Timeline
 
 _PLAIN_BITS = 8.25
 # Per value, as measured on the large preset around its 24th version.
@@ -15,8 +21,9 @@ _FIRST_PREFETCH_BITS = {False: (7.3, 7.3, 7.3), True: (2.5, 3.8, 2.1)}
 class VirtualDownloads:
     """Of one round, for a model whose plain copy has `plain_size` bytes."""
 
-    def __init__(self, config, plain_size, timeline):
-        self.plain_size = self.prefetch_size = self.slow_size = self._fast_size = plain_size
+    def __init__(self, config: JobConfig, plain_size: int, timeline: "Timeline") -> None:
+        self.plain_size = self.slow_size = self._fast_size = plain_size
+        self.prefetch_size: float = plain_size
         self.model_size, self._round_seconds = round(plain_size * 32 / _PLAIN_BITS), math.inf
         round_count, spacing = len(timeline.ended_rounds), timeline.copy_spacing
         if downloads.has_differences(config):
@@ -36,7 +43,7 @@ class VirtualDownloads:
             # The first cohort has prefetched the version that it trains.
             self._fast_size = 0
 
-    def get_sizes(self, can_prefetch, report):
+    def get_sizes(self, can_prefetch: bool, report: ReadyReport | None) -> tuple[float, float]:
         """Return the bytes of a phone's catch-up, and of its download once the round opens."""
         if not can_prefetch:
             return 0, self.plain_size

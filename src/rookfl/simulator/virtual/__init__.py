@@ -1,0 +1,1 @@
+"""Jobs in one process, on a virtual clock."""
