@@ -110,7 +110,12 @@ def _dequantize_blocks(
     source: ByteVector, block_count: int, bit_count: int, tile: FloatVector
 ) -> None:
     """Compute what `quantization.dequantize_values` does, for integer codes."""
-    max_code = np.float32((1 << (bit_count - 1)) - 1)
+    # A field is decoded at the top of a signed byte. Numba would shift it back in 64-bit lanes.
+    field_mask = 0xFF << (8 - bit_count)
+    reciprocal = 1 / (0x7F & field_mask)
+    # The first product is exact, and the sum has the bits of the quotient for every code.
+    high = np.float32(np.int64(reciprocal * 2**22) / 2**22)
+    low = np.float32(reciprocal - high)
     code_size = BLOCK_SIZE * bit_count // 8
     scales = source[: block_count * _get_block_size(bit_count)].view(np.float32)
     for block_index in range(block_count):
@@ -118,12 +123,12 @@ def _dequantize_blocks(
         scale = scales[start // SCALE_BYTES]
         # Unsigned indices need no check for a negative value, which would prevent vectorization.
         for field_index in range(8 // bit_count):
-            left_shift = 32 - bit_count * (field_index + 1)
+            shift = 8 - bit_count * (field_index + 1)
             first = block_index * BLOCK_SIZE + field_index * code_size
             for offset in range(code_size):
-                byte = np.int32(source[np.uint64(start + SCALE_BYTES + offset)])
-                code = np.int32(np.int32(byte << left_shift) >> (32 - bit_count))
-                tile[np.uint64(first + offset)] = np.float32(code) / max_code * scale
+                byte = source[np.uint64(start + SCALE_BYTES + offset)]
+                code = np.float32(np.int8(byte << shift & field_mask))
+                tile[np.uint64(first + offset)] = (code * high + code * low) * scale
 
 
 @compile_loop

@@ -23,12 +23,14 @@ from rookfl.core.aggregation.kernels import (
 from rookfl.tensors import FloatVector, IntVector
 from rookfl.tensors.quantization import BLOCK_SIZE
 
-_SEGMENT_SIZE = 512
+_SEGMENT_SIZE = 1024
 _TILE_SIZE = _SEGMENT_SIZE + 2 * BLOCK_SIZE
 # The deltas of a batch share each row's coefficients and its cache misses (journal/upload-cost.md).
 SAMPLE_BATCH_SIZE = 32
-# Strided rows are added this many values and rows at a time, which fit in the L1 cache.
-_STRIDED_SEGMENT_SIZE, _STRIDED_ROW_COUNT = 256, 16
+# The segments of this many strided rows are added at a time, which fit in the L2 cache.
+_STRIDED_ROW_COUNT = 16
+# The partial sums of a norm, whose last bits depend on their number.
+_LANE_COUNT = 512
 _NO_ROW = 2**62
 
 
@@ -65,7 +67,7 @@ class SampledDelta(NamedTuple):
 
     def compute_norms(self) -> Norms:
         l1_norm, dense_norm, _ = self.dense.compute_norms()
-        magnitudes, squares = np.zeros((2, _SEGMENT_SIZE), np.float32), np.zeros((2, _SEGMENT_SIZE))
+        magnitudes, squares = np.zeros((2, _LANE_COUNT), np.float32), np.zeros((2, _LANE_COUNT))
         tile = np.empty(_TILE_SIZE, np.float32)
         for rows in self.samples:
             _add_powers(
@@ -128,7 +130,7 @@ def add_samples(
             _add_contiguous_rows(total, batch, row_length, scratch)
         else:
             # The padding spreads a column of the buffer over the cache's sets.
-            buffer = np.zeros((_STRIDED_ROW_COUNT, _STRIDED_SEGMENT_SIZE + 8), np.int64)
+            buffer = np.zeros((_STRIDED_ROW_COUNT, _SEGMENT_SIZE + 8), np.int64)
             _add_strided_rows(total, batch, row_length, scratch, stride, buffer)
         for index, checksum in zip(indices, sums.tolist(), strict=True):
             checksums[index] = (checksums[index] + checksum) % CHECKSUM_MODULUS
@@ -148,8 +150,8 @@ def _add_powers(
     """Accumulate the sum and maximum of the magnitudes, and the plain and weighted squares."""
     sums, maxima, square_sums, weighted_sums = magnitudes[0], magnitudes[1], squares[0], squares[1]
     for row, probability in enumerate(probabilities):
-        for first in range(0, row_length, _SEGMENT_SIZE):
-            count = min(_SEGMENT_SIZE, row_length - first)
+        for first in range(0, row_length, _LANE_COUNT):
+            count = min(_LANE_COUNT, row_length - first)
             values = read_segment(content, layout, row * row_length + first, count, tile)
             # A partial result per lane vectorizes without reordering any addition.
             for lane in range(values.size):
@@ -240,8 +242,8 @@ def _add_strided_rows(
 ) -> None:
     """A strided row touches one cache line per value, so adjacent rows are summed in `buffer`."""
     cursors = scratch[0]
-    for first in range(0, row_length, _STRIDED_SEGMENT_SIZE):
-        count = min(_STRIDED_SEGMENT_SIZE, row_length - first)
+    for first in range(0, row_length, _SEGMENT_SIZE):
+        count = min(_SEGMENT_SIZE, row_length - first)
         for lane in range(cursors.size):
             cursors[lane] = batch.first_rows[lane]
         start = _advance_cursors(batch.starts, cursors, np.int64(-1))
