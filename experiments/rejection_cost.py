@@ -37,7 +37,12 @@ async def measure_rejections(environment):
             replies = await asyncio.gather(*(is_rejected(job_id, item) for item in device_ids))
         device_ids = [item for item, is_ok in zip(device_ids, replies, strict=True) if is_ok]
         targets = [await check_ins.find_target(job_id, item, request) for item in device_ids]
-        device_ids = [item.device_id for item in targets if check_ins._find_rejection(item)]
+        job, now = check_ins._view.snapshot.jobs[job_id], check_ins._view.clock.get_time()
+        device_ids = [
+            item.device_id
+            for item in targets
+            if check_ins._find_rejection(item, job, check_ins.get_device_state(item, job, now))
+        ]
         durations = []
         for _ in range(PASS_COUNT):
             started_at = time.process_time()

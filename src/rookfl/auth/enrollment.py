@@ -16,8 +16,6 @@ from rookfl.auth.signing_keys import parse_signing_key
 
 _HEADER = jws.create_header("EdDSA", typ="JWT")
 _PUBLIC_KEY_SIZE = 32
-# A member of a round sends its token with several requests within a minute.
-_CACHE_SIZE = 8192
 
 
 class EnrolledDevice(NamedTuple):
@@ -89,7 +87,7 @@ def identify_device(device_key: KeyRing, enrollment_keys: Sequence[str], token: 
     return tokens.verify_device_token(device_key, token)
 
 
-@lru_cache(maxsize=_CACHE_SIZE)
+@lru_cache(maxsize=tokens.CLAIMS_CACHE_SIZE)
 def _verify_claims(enrollment_keys: tuple[str, ...], token: str) -> _EnrolledClaims:
     def is_signed(signature: bytes, message: bytes) -> bool:
         for key in enrollment_keys:

@@ -1,6 +1,7 @@
 """Device tokens: JWTs signed with the deployment's device key (RFC 7519)."""
 
 import time
+from functools import lru_cache
 
 import msgspec
 from msgspec import Struct
@@ -20,6 +21,8 @@ _MAX_TIMESTAMP = 1e12
 _MIN_TIMESTAMP = 1e9
 # What an issuer writes for an unset variable. All its devices would share one identity.
 _UNSET_SUBJECTS = frozenset(["", "None", "null", "undefined", "<nil>"])
+# A member of a round sends its token with several requests within a minute.
+CLAIMS_CACHE_SIZE = 8192
 _HEADER = jws.create_header(typ="JWT")
 
 
@@ -48,13 +51,19 @@ def create_claims(device_id: str, lifetime_seconds: float) -> dict[str, object]:
 
 def verify_device_token(device_key: str | KeyRing, token: str) -> str:
     """Return the device ID in `token`."""
-    keys = [device_key.encode()] if isinstance(device_key, str) else device_key.get_keys()
+    keys = (device_key.encode(),) if isinstance(device_key, str) else device_key.get_keys()
     try:
-        claims = jws.verify_claims(keys, token, _CLAIMS_DECODER)
+        claims = _verify_claims(keys, token)
     except jws.InvalidSignatureError as error:
         raise create_token_refusal(str(error)) from error
     check_claims(claims)
     return claims.sub
+
+
+@lru_cache(maxsize=CLAIMS_CACHE_SIZE)
+def _verify_claims(keys: tuple[bytes, ...], token: str) -> Claims:
+    """`keys` is part of the cache key, so a retired key's tokens end at once."""
+    return jws.verify_claims(keys, token, _CLAIMS_DECODER)
 
 
 def check_claims(claims: Claims, expiry_grace_seconds: float = 0.0) -> None:

@@ -57,6 +57,8 @@ class SizedBody(FramedBody):
         super().__init__(stream, expects_continue)
         self.size = self._remaining_size = size
         self.is_consumed = size == 0
+        # A single batch, such as a speed test, is not worth the change of the queue.
+        self._is_transfer = size > _MIN_BATCH_SIZE
         self._batch_size = min(max(size // _BATCHES_PER_BODY, _MIN_BATCH_SIZE), _MAX_BATCH_SIZE)
         # The bytes since the last measurement of the client's rate, and the time of it.
         self._sample_size, self._sampled_at = 0, time.monotonic()
@@ -65,6 +67,8 @@ class SizedBody(FramedBody):
     async def _receive_into(self, target: memoryview) -> int:
         if not (target := target[: self._remaining_size]):
             return 0
+        if self._is_transfer:
+            self._stream.start_transfer()
         batch_size = self._stream.fast_batch_size if self._is_client_fast else self._batch_size
         size = await self._stream.receive_into(target, min(len(target), batch_size))
         self._measure_rate(size)

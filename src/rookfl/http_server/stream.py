@@ -19,7 +19,7 @@ from rookfl.system.tcp_info import measure_silence_seconds
 # For the handshake and each request's head.
 HEAD_TIMEOUT_SECONDS = 10.0
 
-# A longer body makes its request a transfer.
+# A body up to this size shares a write with its head.
 _SHORT_BODY_SIZE = 16 * 1024
 # A client that moves this many bytes in this time, such as a proxy, gets longer socket queues.
 FAST_CLIENT_SIZE, FAST_CLIENT_SECONDS = 2**20, 0.2
@@ -138,6 +138,13 @@ class Stream:
         self._is_between_requests = self._is_drained = False
         self._active_at = self._loop.time()
 
+    def start_transfer(self) -> None:
+        """Take turns with the long bodies, until the next request."""
+        if self._queue is not self._scheduler.transfers:
+            self._select_queue(self._scheduler.transfers)
+            # The current turn is charged to the other queue, so it ends here.
+            self._moved_size = self._turn_size
+
     async def receive_pending(self) -> None:
         """Append at least one byte to `pending`."""
         self._set_low_watermark(1)
@@ -147,7 +154,7 @@ class Stream:
             await self._wait_for_events(select.EPOLLIN)
         self.pending += _SCRATCH[:size]
         if size == len(_SCRATCH):
-            self._start_transfer()
+            self.start_transfer()
         # Small reads are followed by parsing, which costs more than the copy.
         self._moved_size += self._turn_size // 16
 
@@ -160,8 +167,6 @@ class Stream:
         if self.pending and (size := move_prefix(self.pending, target)):
             return size
         self.record_activity()
-        if batch_size > _SHORT_BODY_SIZE:
-            self._start_transfer()
         self._set_low_watermark(max(1, batch_size - self._withheld_size))
         if self._is_drained or self._moved_size >= self._turn_size:
             await self._wait_for_next_turn()
@@ -177,10 +182,7 @@ class Stream:
         if len(body) <= _SHORT_BODY_SIZE:
             await self._write_all(memoryview(head + body))
         else:
-            # A device times a download from its head, so the wait for a turn must precede it.
-            self._start_transfer()
-            await self._write_all(memoryview(head))
-            await self._send_long_body(body)
+            await self._send_long_response(head, body)
 
     def send_keepalive(self, head: bytes = b"") -> None:
         """Write a chunk of white space, after `head` if it is the first. The task is waiting."""
@@ -222,10 +224,13 @@ class Stream:
             raise asyncio.CancelledError
         return size
 
-    async def _send_long_body(self, body: bytes | memoryview) -> None:
+    async def _send_long_response(self, head: bytes, body: bytes | memoryview) -> None:
         if not isinstance(body, bytes) or len(body) < FAST_CLIENT_SIZE:
-            await self._write_all(memoryview(body))
+            await self._write_response(head, body)
             return
+        # A device times a download from its head, so the wait for a turn must precede it.
+        self.start_transfer()
+        await self._write_all(memoryview(head))
         file, started_at = await load_memory_file(body), self._loop.time()
         await self._send_file(file.descriptor, 0, FAST_CLIENT_SIZE)
         if self._loop.time() - started_at < FAST_CLIENT_SECONDS:
@@ -244,15 +249,21 @@ class Stream:
                 raise asyncio.CancelledError from None
             self.record_activity()
 
-    async def _write_all(self, content: memoryview) -> None:
+    async def _write_response(self, head: bytes, body: bytes | memoryview) -> None:
+        """The request's turn fills the socket, so only the rest waits behind other transfers."""
+        await self._write_all(memoryview(head))
+        await self._write_all(memoryview(body), is_transfer=True)
+
+    async def _write_all(self, content: memoryview, is_transfer: bool = False) -> None:
+        is_blocked = False
         while content:
-            if self._moved_size >= self._turn_size:
+            if is_blocked or self._moved_size >= self._turn_size:
+                if is_transfer:
+                    self.start_transfer()
                 await self._wait_for_events(select.EPOLLOUT)
             part = content[: self._turn_size]
             size = self._write_available(part)
-            content = content[size:]
-            if size < len(part):
-                await self._wait_for_events(select.EPOLLOUT)
+            content, is_blocked = content[size:], size < len(part)
 
     def _write_available(self, content: memoryview) -> int:
         """Return the number of bytes that could be written without waiting."""
@@ -265,12 +276,6 @@ class Stream:
         self._active_at = self._loop.time()
         self._moved_size += size
         return size
-
-    def _start_transfer(self) -> None:
-        if self._queue is not self._scheduler.transfers:
-            self._select_queue(self._scheduler.transfers)
-            # The current turn is charged to the other queue, so it ends here.
-            self._moved_size = self._turn_size
 
     async def _wait_for_next_turn(self) -> None:
         await self._wait_for_events(

@@ -165,10 +165,10 @@ class TlsStream(Stream):
         self._moved_size += size
         return size
 
-    async def _send_long_body(self, body: bytes | memoryview) -> None:
+    async def _send_long_response(self, head: bytes, body: bytes | memoryview) -> None:
         # Each record is one system call, and would otherwise pass the network stack alone.
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
-        await self._write_all(memoryview(body))
+        await self._write_response(head, body)
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
 

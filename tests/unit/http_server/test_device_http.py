@@ -259,7 +259,9 @@ async def test_batches_are_long_only_while_the_client_is_fast(monkeypatch):
         return batch_size
 
     monkeypatch.setattr(bodies, "time", SimpleNamespace(monotonic=lambda: now))
-    stream = SimpleNamespace(receive_into=receive_into, fast_batch_size=2**21)
+    stream = SimpleNamespace(
+        receive_into=receive_into, start_transfer=lambda: None, fast_batch_size=2**21
+    )
     body = bodies.SizedBody(stream, False, 8 * 2**20)
     while await body.read_into(memoryview(bytes(body.size))):
         pass

@@ -93,11 +93,14 @@ class CheckInService:
         # A disconnected node would miss selections, so its devices must go elsewhere.
         self._view.check_connection()
         target = await self.find_target(job_id, device_id, request)
-        if not target.route and (rejection := self._find_rejection(target)):
-            return rejection
+        job, device = self._view.snapshot.jobs.get(target.job_id), None
+        if job and not target.route:
+            device = self.get_device_state(target, job, self._view.clock.get_time())
+            if rejection := self._find_rejection(target, job, device):
+                return rejection
         self.redirector.check_health(job_id, target.job_id, device_id)
         with self.hold_limit:
-            return await self.wait_for_reply(target)
+            return await self.wait_for_reply(target, device)
 
     async def find_target(self, entry_id: str, device_id: str, request: CheckIn) -> Target:
         self.fleet_sampler.record_check_in(entry_id, device_id, request)
@@ -206,12 +209,9 @@ class CheckInService:
             return None
         return self.pacer.get_rate(job)
 
-    def _find_rejection(self, target: Target) -> Rejection | None:
+    def _find_rejection(self, target: Target, job: Job, device: DeviceState) -> Rejection | None:
         """Return the reply if it is a rejection that any aggregator sends at once, as most are."""
-        if (job := self._view.snapshot.jobs.get(target.job_id)) is None:
-            return None
         now = self._view.clock.get_time()
-        device = self.get_device_state(target, job, now)
         action = decide_check_in(job, target.request, device, _NEW_REQUEST, now)
         if action is Action.EXCLUDE:
             return self.create_rejection(job, target.device_id, is_excluded=True)
@@ -224,15 +224,17 @@ class CheckInService:
         self.candidates.discard_slot(job, job_key, target.device_id, device.slots)
         return self.pacer.create_rejection(job, job_key, target.device_id, device.slots)
 
-    async def wait_for_reply(self, target: Target) -> CheckInReply:
-        """Call it within `hold_limit`."""
+    async def wait_for_reply(
+        self, target: Target, device: DeviceState | None = None
+    ) -> CheckInReply:
+        """Call it within `hold_limit`. `device` must be from the current snapshot."""
         view, job_id, request = self._view, target.job_id, target.request
         transaction_count = view.transaction_count
-        check_masking_support(await view.get_job(job_id), request)
         job, progress = await view.get_job(job_id), RequestState(view.clock.get_time())
+        check_masking_support(job, request)
         while True:
             now = view.clock.get_time()
-            device = self.get_device_state(target, job, now, progress.has_waited)
+            device = device or self.get_device_state(target, job, now, progress.has_waited)
             action = decide_check_in(job, request, device, progress, now)
             if action in _PLACED_ACTIONS and not progress.has_waited:
                 self.redirector.check_placement(target.entry_id, job_id, target.device_id)
@@ -241,7 +243,7 @@ class CheckInService:
             )
             if not isinstance(outcome, RequestState):
                 return outcome
-            previous, job = job, await self._caches.rounds.load_cohorts(job_id)
+            previous, job, device = job, await self._caches.rounds.load_cohorts(job_id), None
             progress = outcome if job is previous else structs.replace(outcome, failed_actions=())
 
     async def _perform_action(
