@@ -19,7 +19,7 @@ import typer
 
 from benchmarks.command_line import report_summary
 from rookfl.core.config import JobConfig
-from rookfl.system.process.memory import create_block_cache_environment
+from rookfl.system.process.memory import create_allocator_environment
 from testkit.clusters import split_cores, start_cluster
 from testkit.load.driver import start_job
 from testkit.load.first_contacts import send_first_contacts
@@ -74,7 +74,7 @@ def run_benchmark(
     """Offer first contacts at a fixed rate, and count their outcomes."""
     server_cores, load_cores = split_cores(server_core_count or selector_count + 1)
     with start_cluster(2, True, server_cores, selector_count=selector_count) as cluster:
-        os.environ.update(create_block_cache_environment())
+        os.environ.update(create_allocator_environment())
         summary = asyncio.run(measure_contacts(cluster, rate, seconds, load_cores))
     report_summary(summary)
 

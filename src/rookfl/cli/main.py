@@ -38,7 +38,7 @@ from rookfl.cli.node import (
 from rookfl.protocol.errors import ProtocolError
 from rookfl.simulator.text.records import CorpusError
 from rookfl.system.errors import ClusterError, ObjectStoreError
-from rookfl.system.process.memory import restart_with_block_cache
+from rookfl.system.process.memory import restart_with_tuned_allocator
 from rookfl.system.serialization.config_files import ConfigError
 
 app = typer.Typer(
@@ -98,7 +98,7 @@ def declare_global_options(
 
 def run_cli() -> None:
     if sys.argv[1:2] in (["aggregator"], ["selector"]):
-        restart_with_block_cache()
+        restart_with_tuned_allocator()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     try:

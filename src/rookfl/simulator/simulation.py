@@ -20,7 +20,7 @@ from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.text.corpus import Corpus, load_corpus
 from rookfl.simulator.text.models import find_architecture
 from rookfl.system.process.file_limit import raise_file_limit
-from rookfl.system.process.memory import create_block_cache_environment
+from rookfl.system.process.memory import create_allocator_environment
 from rookfl.tensors import decode_tensors
 from rookfl.tensors.control_variates import split_controls
 
@@ -76,7 +76,7 @@ class Simulation:
         raise_file_limit()
         # OpenBLAS and PyTorch would start a thread per core in every process.
         os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
-        os.environ.update(create_block_cache_environment())
+        os.environ.update(create_allocator_environment())
         _start_fork_server()
         try:
             for process_index in self._process_indices:

@@ -68,12 +68,12 @@ async def test_old_cycle_is_collected_without_allocations(monkeypatch):
 @pytest.mark.parametrize(
     ("tunables", "expected_starts"),
     [
-        ("", ["", "glibc.malloc.tcache_count=20000"]),
+        ("", ["", "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=20000"]),
         (
             "glibc.malloc.arena_max=2",
             [
                 "glibc.malloc.arena_max=2",
-                "glibc.malloc.tcache_count=20000:glibc.malloc.arena_max=2",
+                "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=20000:glibc.malloc.arena_max=2",
             ],
         ),
         ("glibc.malloc.tcache_count=7", ["glibc.malloc.tcache_count=7"]),
@@ -82,7 +82,8 @@ async def test_old_cycle_is_collected_without_allocations(monkeypatch):
 def test_process_restarts_once_and_keeps_the_operators_tunables(tunables, expected_starts):
     script = (
         "import os; from rookfl.system.process import memory;"
-        "print(os.environ['GLIBC_TUNABLES'], flush=True); memory.restart_with_block_cache()"
+        "print(os.environ['GLIBC_TUNABLES'], flush=True);"
+        "memory.restart_with_tuned_allocator()"
     )
     environment = os.environ | {"GLIBC_TUNABLES": tunables}
     output = subprocess.check_output([sys.executable, "-c", script], env=environment, text=True)

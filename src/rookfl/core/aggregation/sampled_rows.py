@@ -27,7 +27,7 @@ _SEGMENT_SIZE = 1024
 _TILE_SIZE = _SEGMENT_SIZE + 2 * BLOCK_SIZE
 # The deltas of a batch share each row's coefficients and its cache misses (journal/upload-cost.md).
 SAMPLE_BATCH_SIZE = 32
-# The segments of this many strided rows are added at a time, which fit in the L2 cache.
+# This many strided rows are added at a time, so that their values fill whole cache lines.
 _STRIDED_ROW_COUNT = 16
 # The partial sums of a norm, whose last bits depend on their number.
 _LANE_COUNT = 512
@@ -130,7 +130,7 @@ def add_samples(
             _add_contiguous_rows(total, batch, row_length, scratch)
         else:
             # The padding spreads a column of the buffer over the cache's sets.
-            buffer = np.zeros((_STRIDED_ROW_COUNT, _SEGMENT_SIZE + 8), np.int64)
+            buffer = np.zeros((min(stride, _STRIDED_ROW_COUNT), row_length + 8), np.int64)
             _add_strided_rows(total, batch, row_length, scratch, stride, buffer)
         for index, checksum in zip(indices, sums.tolist(), strict=True):
             checksums[index] = (checksums[index] + checksum) % CHECKSUM_MODULUS
@@ -241,27 +241,24 @@ def _add_strided_rows(
     buffer: NDArray[np.int64],
 ) -> None:
     """A strided row touches one cache line per value, so adjacent rows are summed in `buffer`."""
-    cursors = scratch[0]
-    for first in range(0, row_length, _SEGMENT_SIZE):
-        count = min(_SEGMENT_SIZE, row_length - first)
-        for lane in range(cursors.size):
-            cursors[lane] = batch.first_rows[lane]
-        start = _advance_cursors(batch.starts, cursors, np.int64(-1))
-        while start != _NO_ROW:
-            lowest, row_count = start, 0
-            while start < lowest + _STRIDED_ROW_COUNT:
+    start = _advance_cursors(batch.starts, scratch[0], np.int64(-1))
+    while start != _NO_ROW:
+        lowest, row_count = start, 0
+        while start < lowest + len(buffer):
+            for first in range(0, row_length, _SEGMENT_SIZE):
+                count, targets = min(_SEGMENT_SIZE, row_length - first), buffer[start - lowest]
                 _add_segment(
-                    buffer[start - lowest], batch, row_length, scratch, stride, start, first, count
+                    targets[first:], batch, row_length, scratch, stride, start, first, count
                 )
-                row_count = start - lowest + 1
-                start = _advance_cursors(batch.starts, cursors, start)
-            for offset in range(count):
-                targets = total[lowest + (first + offset) * stride :]
-                for row in range(row_count):
-                    targets[row] += buffer[row, offset]
+            row_count = start - lowest + 1
+            start = _advance_cursors(batch.starts, scratch[0], start)
+        for offset in range(row_length):
+            targets = total[lowest + offset * stride :]
             for row in range(row_count):
-                for offset in range(count):
-                    buffer[row, offset] = 0
+                targets[row] += buffer[row, offset]
+        for row in range(row_count):
+            for offset in range(row_length):
+                buffer[row, offset] = 0
 
 
 def compile_kernels() -> None:
