@@ -119,6 +119,7 @@ class _StepComputation(StepComputation):
     def _advance_rate(self, state: RateState, measurements: Measurements) -> RateState:
         inputs = self._inputs
         starts_fast = self._rules.starts_fast and rate_control.is_chance_level(inputs.metrics)
+        starts_fast &= inputs.metrics.get("accuracy") != 0
         measured = measurements._replace(is_untrained=self._is_untrained and starts_fast)
         max_rate = self._compute_max_norm(inputs.mean_delta) / (measured.step_norm + TINY)
         return rate_control.advance_rate(self._config, state, inputs, measured, max_rate)
