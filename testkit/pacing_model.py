@@ -13,9 +13,17 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import structs
 
+from rookfl.aggregator.checkin.pacing import MIN_ANNOUNCED_PERIOD_SECONDS
 from rookfl.client.slots import apply_rate, find_slot_time, find_wake_time
 from rookfl.core.config import JobConfig
-from rookfl.core.devices.slots import SlotSet, derive_slot_key, find_steered_slots, get_wake_period
+from rookfl.core.devices.slots import (
+    PUNCTUAL_SECONDS,
+    SlotSet,
+    derive_slot_key,
+    find_steered_slots,
+    get_wake_period,
+)
+from rookfl.core.quality.fleet_sample import SAMPLE_SIZE, select_lowest_ranks
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import pipeline, steering, transitions
 from rookfl.core.versions.publication import create_initial_version
@@ -46,15 +54,30 @@ class Device:
     session_end: float = 0.0
     tag: int = 0
     needs_connection: bool = False
+    # Whether it has an aggregator's URL for its slots.
+    has_url: bool = False
+    fleet_rank: float = 0.0
 
 
 class PacingModel:
-    """`counts` has totals such as "rounds", and "invitations" and "seconds" by group."""
+    """`counts` has totals such as "rounds", and "invitations" and "seconds" by group.
+
+    "redirects" are the connections that selectors add. A round's length is log-normal.
+    """
 
     def __init__(
-        self, cohort_size, round_seconds=7.0, prefetch_seconds=20.0, seed=1, has_cdn=False
+        self,
+        cohort_size,
+        round_seconds=7.0,
+        prefetch_seconds=20.0,
+        seed=1,
+        has_cdn=False,
+        round_sigma=0.0,
     ):
-        self._has_cdn = has_cdn
+        self._has_cdn, self._round_sigma = has_cdn, round_sigma
+        self._noise = random.Random(f"noise/{seed}")
+        # The fleet sample: the time of the last check-in, by rank.
+        self._check_in_times, self._max_rank = {}, 1.0
         config = JobConfig(cohort_size=cohort_size)
         record = create_initial_version("job", config, {"w": np.zeros(1, np.float32)}).record
         self.job = transitions.create_job("job", "salt", config, record, 0.0)
@@ -100,17 +123,29 @@ class PacingModel:
                 if not device.is_removed:
                     self._check_in(device, time)
             self._advance_rounds()
-            slots = [
-                self._new_tags[tag] for tag in self._seen_slots.add_tags(self._new_tags, self.now)
-            ]
-            pacing, self._new_tags = (
-                self._controller.update_pacing(self.job, slots, 1.0, self.now),
-                {},
-            )
-            self.job = structs.replace(self.job, pacing=pacing)
+            self._update_pacing()
             for group, count in self._available_counts.items():
                 self.counts["seconds", group] += count * TICK_SECONDS
         return self.counts - counts
+
+    def _update_pacing(self):
+        now, controller, new_tags = self.now, self._controller, self._new_tags
+        slots = [new_tags[tag] for tag in self._seen_slots.add_tags(new_tags, now)]
+        self._new_tags = {}
+        times = self._check_in_times = select_lowest_ranks(self._check_in_times)
+        self._max_rank = max(times) if len(times) == SAMPLE_SIZE else 1.0
+        if controller.needs_idle_count(self.job, len(slots) / TICK_SECONDS, now):
+            start_time = now - steering.IDLE_WINDOW_SECONDS
+            sample = {rank: time >= start_time for rank, time in times.items()}
+            invited = tuple(
+                Round(0, Phase.INVITED, now, invited_count=len(c)) for _, c in self._cohorts
+            )
+            job = structs.replace(self.job, invited_rounds=invited)
+            controller.idle_count = steering.estimate_idle_count(job, [sample], now)
+        device_count = SAMPLE_SIZE / self._max_rank if self._max_rank < 1 else len(times)
+        pacing = controller.update_pacing(self.job, slots, 1.0, now, device_count)
+        self.counts["commits"] += pacing != self.job.pacing
+        self.job = structs.replace(self.job, pacing=pacing)
 
     def _check_in(self, device, time):
         if time >= device.session_end:
@@ -118,11 +153,15 @@ class PacingModel:
             device.device_id = str(next(self._numbers))
             device.session_end = time + device.session_seconds * self._random.expovariate(1)
             device.needs_connection, device.schedule = True, None
+            device.has_url = bool(device.stored_period_seconds)
+            device.fleet_rank = self._noise.random()
             if seconds := device.stored_period_seconds:
                 device.schedule = self._create_schedule(device, seconds, -86_400, -86_400)
         if device.schedule and not self._confirm_slot(device, time):
             return
         self.counts["connections"] += device.needs_connection
+        if device.fleet_rank <= self._max_rank:
+            self._check_in_times[device.fleet_rank] = time
         slots = self._find_slots(device, time)
         if slots.tag not in self._used_slots:
             if time - slots.last_time <= steering.get_slot_lifetime(self.job, time):
@@ -133,6 +172,11 @@ class PacingModel:
             ):
                 device.tag = slots.tag
                 self.counts["candidates"] += 1
+                told_time = (
+                    find_slot_time(device.schedule, time) if device.schedule else slots.last_time
+                )
+                is_direct = device.has_url and time - told_time <= PUNCTUAL_SECONDS
+                self.counts["redirects"] += device.needs_connection and not is_direct
                 self._candidates.append(device)
                 return
         self._reject_device(device, time, slots=slots)
@@ -166,7 +210,7 @@ class PacingModel:
         if time - slots.last_time <= steering.SLOT_LIFETIME_SECONDS:
             self._used_slots.add_tags([slots.tag], self.now)
         next_time, seconds = slots.next_time, self.job.pacing.period_seconds
-        device.schedule = None
+        device.schedule, device.has_url = None, seconds >= MIN_ANNOUNCED_PERIOD_SECONDS
         if self._has_cdn and math.isinf(device.poll_seconds):
             device.schedule = self._create_schedule(device, seconds, time, next_time)
             next_time = find_wake_time(device.schedule, time)
@@ -191,15 +235,23 @@ class PacingModel:
             for device in candidates[size:]:
                 self._reject_device(device, now)
         if now >= self._round_end and cohorts and now >= cohorts[0][0] + self._prefetch_seconds:
-            self._round_end = now + self._round_seconds
-            ended = Round(1, Phase.PUBLISHED, self._round_end, opened_at=now, sealed_at=now)
-            self.job = structs.replace(self.job, ended_rounds=[ended])
+            seconds = self._round_seconds * self._noise.lognormvariate(0, self._round_sigma)
+            self._round_end = now + seconds
+            ended = Round(
+                1,
+                Phase.PUBLISHED,
+                self._round_end,
+                opened_at=now,
+                sealed_at=now,
+                invited_count=size,
+            )
+            self.job = structs.replace(self.job, ended_rounds=[*self.job.ended_rounds[-15:], ended])
             self.counts["rounds"] += 1
             for device in cohorts.popleft()[1]:
                 self.counts["invitations", device.group] += 1
                 if device.leaves_after_round:
                     device.session_end = now
-                self._reject_device(device, now, self._round_seconds)
+                self._reject_device(device, now, seconds)
 
 
 def compute_shares(counts, reference_group="polite"):

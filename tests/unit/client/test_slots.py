@@ -83,6 +83,14 @@ def test_polling_finds_no_slot_that_a_sleeping_device_misses(has_cdn):
     assert 400 < slot_count <= check_in_count < (1.05 if has_cdn else 1.3) * slot_count
 
 
+def test_slot_at_which_a_device_learns_of_a_decrease_counts_for_the_earlier_period():
+    pacing = Pacing(250, (PeriodChange(0, 1000),))
+    for key in (derive_slot_key(b"job key", str(index)) for index in range(20)):
+        first = find_steered_slots(key, pacing, find_slots(key, 1000, 0).next_time + 0.1)
+        second = find_steered_slots(key, pacing, first.next_time + 0.1)
+        assert (first.period_seconds, second.period_seconds) == (1000, 250)
+
+
 def test_cdn_calls_sleeping_devices_back():
     """The period falls from 1,000 to 250 s, so 400 devices have 80 slots in 50 s."""
     counts = []

@@ -32,9 +32,6 @@ _POLL_SECONDS = 0.5
 # Above this load, a pending evaluation defers no change of the period.
 _MAX_DEFERRED_SLOTS_PER_SECOND = 1000
 _SLOTS_DECODER = msgspec.msgpack.Decoder(dict[str, SlotReport])
-# Below this load no node is overloaded, and the slots alone show the supply.
-_MIN_SAMPLED_SLOTS_PER_SECOND = 100
-_IDLE_DECAY = 0.9
 # A live node that is silent for longer is unreachable, not overloaded, and delays no decrease.
 _SILENCE_SECONDS = 60.0
 _RECENCY_DECODER = msgspec.msgpack.Decoder(dict[float, bool])
@@ -55,13 +52,10 @@ class PaceSteering:
         self._get_driver = get_driver
         # By job ID. The set counts a slot once, at however many aggregators its device checks in.
         self._states: dict[str, tuple[PeriodController, SlotSet]] = {}
-        # By job ID: when its idle devices were last counted.
-        self._sample_times: dict[str, float] = {}
         # By the instance of a live node: since when it has not answered.
         self._silence_times: dict[str, float] = {}
 
     def discard_job(self, job_id: str) -> None:
-        self._sample_times.pop(job_id, None)
         self._states.pop(job_id, None)
 
     async def run(self) -> None:
@@ -113,11 +107,7 @@ class PaceSteering:
         controller, counted_slots = self._states[job_id]
         seen = {tag: item for report in reports for tag, item in report.seen_slots.items()}
         slots = [seen[tag] for tag in counted_slots.add_tags(seen, now)]
-        if len(slots) < _MIN_SAMPLED_SLOTS_PER_SECOND * _POLL_SECONDS:
-            # An overloaded node's report may be late, so one such poll says little.
-            controller.idle_count *= _IDLE_DECAY
-        elif now >= self._sample_times.get(job_id, 0.0) + _get_sample_seconds(job):
-            self._sample_times[job_id] = now
+        if controller.needs_idle_count(job, len(slots) / _POLL_SECONDS, now):
             controller.idle_count = await self._count_idle_devices(job, now)
         inputs, max_device_count = (job, slots, driver.eligible_fraction, now), math.inf
         if copy.copy(controller).update_pacing(*inputs).period_seconds > job.pacing.period_seconds:
@@ -142,11 +132,6 @@ class PaceSteering:
         replies = await call_aggregators(self._view, self._transport, GetFleetRanks(job_id))
         ranks = [rank for reply in replies.values() for rank in _RANKS_DECODER.decode(reply)]
         return estimate_device_count(ranks) if ranks else math.inf
-
-
-def _get_sample_seconds(job: Job) -> float:
-    """The idle devices matter only while the period is short."""
-    return max(1.0, job.pacing.period_seconds / 10)
 
 
 def _replace_pacing(pacing: Pacing, job: Job) -> Job | None:

@@ -131,10 +131,15 @@ def find_steered_slots(slot_key: bytes, pacing: Pacing, now: float, has_cdn: boo
     elif now < wake_time < next_time:
         first = find_slots(slot_key, period_seconds, wake_time + MIN_PERIOD_SECONDS / 2)
         next_time = wake_time if first.last_time == wake_time else first.next_time
+    last_change = learned[-1] if learned else None
     while learned and slots.last_time < (change := learned.pop()).cluster_time:
         if change.earlier_period_seconds > slots.period_seconds:
             slots = find_slots(slot_key, change.earlier_period_seconds, change.cluster_time)
-    return Slots(slots.last_time, next_time, slots.period_seconds, slots.tag)
+    seconds = slots.period_seconds
+    if last_change and abs(slots.last_time - last_change.cluster_time) < MIN_PERIOD_SECONDS / 2:
+        # The device has slept until this slot by the earlier period.
+        seconds = max(seconds, last_change.earlier_period_seconds)
+    return Slots(slots.last_time, next_time, seconds, slots.tag)
 
 
 class SlotSet:

@@ -5,7 +5,8 @@ The exception is a secure job's rollback, after which a cohort omits the devices
 """
 
 import math
-from collections.abc import Sequence
+import statistics
+from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
@@ -33,6 +34,8 @@ _MIN_REPORT_FRACTION = 0.25
 # The shortest of this many rounds predicts the next. An early invitation only makes devices wait,
 # while a late one delays the round.
 _SAMPLED_ROUND_COUNT = 3
+# The median of this many rounds gives the rate at which a job needs devices.
+_TYPICAL_ROUND_COUNT = 7
 _LEAD_MARGIN_SECONDS = 1.0
 _LEAD_FACTOR = 1.15
 # Most of a cohort's prefetched bytes move within this time of its invitation.
@@ -143,8 +146,9 @@ def get_first_slot_time(job: Job, now: float) -> float | None:
 
 def estimate_round_period(job: Job) -> float:
     """Return the time from one opening to the next, if no round waits for devices."""
+    seconds = _measure_round_seconds(job, _TYPICAL_ROUND_COUNT, statistics.median_low)
     return max(
-        _measure_round_seconds(job) or _TYPICAL_ROUND_SECONDS,
+        seconds or _TYPICAL_ROUND_SECONDS,
         job.prefetch_seconds / (MAX_INVITED_ROUND_COUNT + 1),
         job.config.round_interval_seconds,
     )
@@ -228,14 +232,18 @@ def estimate_round_seconds(job: Job) -> float:
     return _measure_round_seconds(job) or default_seconds
 
 
-def _measure_round_seconds(job: Job) -> float | None:
+def _measure_round_seconds(
+    job: Job,
+    round_count: int = _SAMPLED_ROUND_COUNT,
+    select: Callable[[list[float]], float] = min,
+) -> float | None:
     durations = [
         round_.phase_started_at - round_.opened_at
         for round_ in job.ended_rounds
         if round_.sealed_at is not None
     ]
     if durations:
-        return min(durations[-_SAMPLED_ROUND_COUNT:])
+        return select(durations[-round_count:])
     active = job.active_round
     return active.budget.seconds if active and active.budget else None
 

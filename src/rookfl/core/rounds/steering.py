@@ -1,5 +1,6 @@
 """Steers a job's check-in period from its demand and its supply (journal/own-slots.md)."""
 
+import bisect
 import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
@@ -41,6 +42,8 @@ _MIN_EXTRAPOLATED_DEVICE_COUNT = 1000
 _MAX_GROWTH_RATE = 8.0
 _MIN_SAVED_GROWTH_SECONDS = 100.0
 _SAVED_GROWTH_FRACTION = 0.15
+# A longer period that relies on arrivals would starve the job when they end, so it grows slowly.
+_MAX_FAST_PERIOD_SECONDS = 2 * SLOT_LIFETIME_SECONDS
 # After a decrease, an excess may come from retry windows of the shorter period, and an increase
 # shows only once they have passed. Unless the excess is large, the period then grows slowly.
 _RECOVERY_SECONDS = 600.0
@@ -57,9 +60,12 @@ _MAX_CHANGE_COUNT = 16
 IDLE_WINDOW_SECONDS = 75.0
 # With a period of this many cohorts' time, few devices are in a round, and slots come evenly.
 _EVEN_SUPPLY_COHORT_COUNT = 4
-# The lifetime of slots falls once they exceed the demand by both this factor and this rate.
-_STORM_RATIO, _STORM_SLOTS_PER_SECOND = 1.5, 100.0
-_LIFETIME_RECOVERY_SECONDS = 5.0
+# The lifetime of slots is cut to the demand once they exceed it by `_MAX_RATIO` and by this rate.
+_STORM_SLOTS_PER_SECOND = 100.0
+_LIFETIME_SAMPLE_SECONDS = 2.0
+# Below this load no node is overloaded, and the slots alone show the supply.
+_MIN_SAMPLED_SLOTS_PER_SECOND = 100
+_IDLE_DECAY = 0.9
 
 
 def get_slot_lifetime(job: Job, now: float) -> float:
@@ -113,14 +119,26 @@ class PeriodController:
         self._updated_at = now
         self._growth_seconds = _MIN_SAVED_GROWTH_SECONDS
         self._excess_since = math.inf
-        self._decreased_at = self._changed_at = -math.inf
-        self._lifetime_changed_at = now
+        self._decreased_at = self._changed_at = self._sampled_at = -math.inf
+        # Of the slots since the last decision about the lifetime.
+        self._recent_ages, self._ages_since = tuple[float, ...](), now
         self._is_undercounted = False
         # The last result of `estimate_idle_count`.
         self.idle_count = 0.0
         # These are since the last decision. The slots are counted by their period.
         self._slot_counts, self._punctual_counts = Counter[float](), Counter[float]()
         self._expected_count = 0.0
+
+    def needs_idle_count(self, job: Job, slots_per_second: float, now: float) -> bool:
+        """Call it before each update. The idle devices matter only while the period is short."""
+        if slots_per_second < _MIN_SAMPLED_SLOTS_PER_SECOND:
+            # An overloaded node's report may be late, so one such poll says little.
+            self.idle_count *= _IDLE_DECAY
+            return False
+        if now < self._sampled_at + max(1.0, job.pacing.period_seconds / 10):
+            return False
+        self._sampled_at = now
+        return True
 
     def update_pacing(
         self,
@@ -166,7 +184,8 @@ class PeriodController:
         self._is_undercounted |= is_undercounted
         self._expected_count += self._demand_per_second * elapsed_seconds
 
-        lifetime_seconds = self._choose_lifetime(job.pacing, slots, elapsed_seconds, now)
+        self._recent_ages += tuple(age for age, _ in slots)
+        lifetime_seconds = self._choose_lifetime(job.pacing.lifetime_seconds, now)
         if self._is_sample_complete(job):
             period_seconds = self._choose_period(job.pacing, now, max_device_count)
             self._slot_counts, self._punctual_counts = Counter(), Counter()
@@ -180,34 +199,32 @@ class PeriodController:
             period_seconds = max(period_seconds, min(min_seconds, job.pacing.period_seconds))
         return _change_pacing(job.pacing, period_seconds, lifetime_seconds, now)
 
-    def _choose_lifetime(
-        self,
-        pacing: Pacing,
-        slots: Collection[tuple[float, float]],
-        elapsed_seconds: float,
-        now: float,
-    ) -> float:
+    def _choose_lifetime(self, seconds: float, now: float) -> float:
         """Unlike a longer period, a shorter lifetime costs no sleeping device a slot."""
-        demand, seconds = self._demand_per_second, pacing.lifetime_seconds
-        max_count = elapsed_seconds * max(_STORM_RATIO * demand, demand + _STORM_SLOTS_PER_SECOND)
-
-        def count_slots(lifetime_seconds: float) -> int:
-            return sum(age <= lifetime_seconds for age, _ in slots)
-
-        if len(slots) > (storm_count := max_count + _ERROR_COUNT * math.sqrt(max_count)):
-            while seconds > PUNCTUAL_SECONDS and count_slots(seconds) > storm_count:
-                seconds, self._lifetime_changed_at = seconds / 2, now
-        may_grow = now > self._lifetime_changed_at + _LIFETIME_RECOVERY_SECONDS
-        if seconds < SLOT_LIFETIME_SECONDS and may_grow and count_slots(2 * seconds) <= max_count:
-            seconds, self._lifetime_changed_at = 2 * seconds, now
-        return seconds
+        ages, elapsed_seconds = sorted(self._recent_ages), now - self._ages_since
+        expected_count = elapsed_seconds * self._demand_per_second
+        max_count = max(
+            _MAX_RATIO * expected_count, expected_count + _STORM_SLOTS_PER_SECOND * elapsed_seconds
+        )
+        max_count += _ERROR_COUNT * math.sqrt(max_count)
+        count = bisect.bisect(ages, seconds)
+        if count <= max_count and elapsed_seconds < _LIFETIME_SAMPLE_SECONDS:
+            return seconds
+        self._recent_ages, self._ages_since = (), now
+        if len(ages) <= max_count:
+            return SLOT_LIFETIME_SECONDS
+        if _MIN_RATIO * expected_count <= count <= max_count:
+            return seconds
+        return max(PUNCTUAL_SECONDS, round(ages[int(expected_count)], 1))
 
     def _choose_period(self, pacing: Pacing, now: float, max_device_count: float) -> float:
         period_seconds = pacing.period_seconds
         ratio = self._slot_counts.total() / self._expected_count
+        slow_seconds = _RECOVERY_GROWTH_RATE * (now - self._changed_at)
         if now < self._decreased_at + _RECOVERY_SECONDS and ratio < _MAX_RECOVERY_RATIO:
-            max_seconds = _RECOVERY_GROWTH_RATE * (now - self._changed_at)
-            self._growth_seconds = min(self._growth_seconds, max_seconds)
+            self._growth_seconds = min(self._growth_seconds, slow_seconds)
+        max_seconds = max(slow_seconds, _MAX_FAST_PERIOD_SECONDS - period_seconds)
+        self._growth_seconds = min(self._growth_seconds, max_seconds)
         self._excess_since = min(self._excess_since, now) if ratio > _MAX_RATIO else math.inf
         if ratio > _MAX_RATIO:
             return self._increase_period(period_seconds, now, max_device_count)
@@ -249,7 +266,8 @@ class PeriodController:
         """A small fleet returns in a burst after each round, so a sample spans cohorts."""
         count, expected_count = self._slot_counts.total(), self._expected_count
         error, size = _ERROR_COUNT * math.sqrt(expected_count), job.cohort_size
-        if expected_count and count > _MAX_RATIO * expected_count + error + size / 2:
+        burst_count = size / 2 if math.isinf(self._excess_since) else 0
+        if expected_count and count > _MAX_RATIO * expected_count + error + burst_count:
             return True
         if count < expected_count / _SUPPLY_MARGIN - error:
             even_seconds = _EVEN_SUPPLY_COHORT_COUNT * estimate_cohort_seconds(job)

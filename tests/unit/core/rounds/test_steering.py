@@ -133,6 +133,16 @@ def test_storm_adds_few_candidates_and_its_departure_costs_no_sleeping_device_it
     assert model.run(70)["rounds"] >= 9
 
 
+def test_arriving_fleet_has_few_spare_candidates_and_delays_no_round():
+    model = PacingModel(1500, round_seconds=5.5, prefetch_seconds=8, round_sigma=0.12)
+    model.add_devices("polite", 60_000, 90, leaves_after_round=True, is_replaced_late=True)
+    model.run(12)
+    assert model.job.pacing.period_seconds > 10
+    counts = model.run(78)
+    assert counts["rounds"] >= 13
+    assert counts["candidates"] < 1.45 * 1500 * counts["rounds"]
+
+
 def test_period_follows_the_idle_devices_although_overloaded_nodes_show_no_excess():
     job, generator, ranks = PacingModel(6000).job, random.Random(0), {}
     controller = PeriodController(job, 0.0)
