@@ -31,8 +31,9 @@ _PAUSE_SECONDS = 0.01
 _EXHAUSTION_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 # A client retries at once after an immediate reset, but backs off after one that comes this late.
 _SHED_DELAY_SECONDS = 2.5
-# Of the descriptor limit, beside the share of the served connections.
-_SHED_DESCRIPTOR_SHARE = 0.1
+# Of the descriptor limit, for the shed and the served connections together. Each shed one holds its
+# descriptor for the whole delay, so this bounds the rate of refusals (journal/selectors.md).
+_DESCRIPTOR_SHARE = 0.9
 
 
 class Acceptor:
@@ -63,12 +64,12 @@ class Acceptor:
         # Accepted and never served, each with the time at which it is closed.
         self._shed_connections: deque[tuple[float, socket.socket]] = deque()
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._max_shed_count = _SHED_DESCRIPTOR_SHARE * descriptor_limit
+        self._max_open_count = int(_DESCRIPTOR_SHARE * descriptor_limit)
         self._loop = asyncio.get_running_loop()
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         limit_retransmission_timeout(listener)
         listener.setblocking(False)
-        listener.listen(_TLS_BACKLOG if tls else BACKLOG)
+        listener.listen(_TLS_BACKLOG if tls and not serves_first_contacts else BACKLOG)
         self._start_handle = self._loop.call_soon(self._start_accepting)
 
     def close(self) -> None:
@@ -100,6 +101,7 @@ class Acceptor:
         self._start_handle = self._loop.call_later(_PAUSE_SECONDS, self._start_accepting)
 
     def _accept_connections(self, events: int) -> None:
+        self.close_shed_connections(time.monotonic())
         is_full = self._handshakes.is_full(has_priority=False)
         if self._handshakes.is_full(has_priority=True) or (
             is_full and not self._serves_first_contacts and self._priority_addresses.is_empty()
@@ -117,6 +119,8 @@ class Acceptor:
                     self._pause_accepting()
                     return
                 connection, (address, *_) = self._listener.accept()
+                if self._shed_connections and self._count_free_descriptors() <= 0:
+                    self._shed_connections.popleft()[1].close()
                 has_priority = address in self._priority_addresses
                 if is_full and not has_priority:
                     self._shed_connection(connection)
@@ -135,14 +139,14 @@ class Acceptor:
         """A loop that lacks CPU time accepts too slowly to fill the handshake queue."""
         excess_count = count_queued_connections(self._listener) - _MAX_QUEUED_COUNT
         # An early close would make a client retry at once, so the kernel drops the rest.
-        free_count = int(self._max_shed_count) - len(self._shed_connections)
-        for _ in range(min(excess_count, free_count)):
+        for _ in range(min(excess_count, self._count_free_descriptors())):
             self._shed_connection(self._listener.accept()[0])
+
+    def _count_free_descriptors(self) -> int:
+        return self._max_open_count - len(self._table.connections) - len(self._shed_connections)
 
     def _shed_connection(self, connection: socket.socket) -> None:
         """The kernel would drop the excess without regard to priority."""
-        if len(self._shed_connections) >= self._max_shed_count:
-            self._shed_connections.popleft()[1].close()
         self._shed_connections.append((time.monotonic() + _SHED_DELAY_SECONDS, connection))
 
     def close_shed_connections(self, now: float) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import resource
 import select
 import socket
 import ssl
@@ -107,6 +108,23 @@ async def test_invited_address_bypasses_a_storm_whose_excess_is_closed_late(monk
             blocked.release.set()
         assert await reader.read(1)
         assert blocked.started_ports[1] == writer.get_extra_info("sockname")[1]
+
+
+async def test_selector_refuses_late_with_the_descriptors_that_it_does_not_serve(monkeypatch):
+    monkeypatch.setattr(handshakes, "MAX_WAITING_COUNT", 4)
+    monkeypatch.setattr(acceptor, "_SHED_DELAY_SECONDS", 120)
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (50, 50))
+    async with start_server(handle_request, True, serves_first_contacts=True) as server:
+        blocked = BlockedHandshakes(monkeypatch, server.port)
+        try:
+            storm = [await blocked.send_client_hello(server) for _ in range(46)]
+            # Of 45 descriptors, the served connections have 5. The next one displaces the oldest.
+            with pytest.raises(ConnectionResetError):
+                await storm[5][0].read()
+            is_closed = [writer.is_closing() for _, writer in storm]
+            assert is_closed == [index == 5 for index in range(46)]
+        finally:
+            blocked.release.set()
 
 
 @mark_known_bug("storm-delays-invited-devices")
