@@ -163,7 +163,7 @@ export class DeviceClient {
   async waitForAssignment() {
     for (;;) {
       const jobIds = [this.#jobId, ...this.#profile.other_job_ids];
-      const origin = await waitForSlot(this.state.slots, jobIds, this.#transport.cdn);
+      const origin = await waitForSlot(this.state.slots, jobIds, this.#transport);
       const { highest_version, completed_round_id, routed_round_ids } = this.state;
       const message = {
         ...this.#profile,
@@ -180,7 +180,7 @@ export class DeviceClient {
         return null;
       }
       if (["assigned", "rejected"].includes(reply.status)) {
-        this.state.slots = createSlotState(reply, jobIds);
+        this.state.slots = createSlotState(reply, jobIds, this.#transport.entryUrls);
         this.#allowsHold = true;
       }
       if (reply.status === "assigned") {

@@ -60,16 +60,18 @@ async function applyRate(schedule, rate, now) {
 }
 
 /** Returns what the device stores after a rejection or an assignment. */
-export function createSlotState(reply, jobIds) {
+export function createSlotState(reply, jobIds, entryUrls) {
   if (!reply.slots?.length) return null;
   const clockOffset = reply.slots[0].time - getUnixSeconds();
-  return { job_ids: jobIds, schedules: reply.slots, clock_offset: clockOffset };
+  const entryUrl = [...entryUrls].sort()[0];
+  return { job_ids: jobIds, entry_url: entryUrl, schedules: reply.slots, clock_offset: clockOffset };
 }
 
 /** Returns once the device should check in, with the origin for it, or "" for an entry URL. */
-export async function waitForSlot(state, jobIds, cdn) {
+export async function waitForSlot(state, jobIds, { entryUrls, cdn }) {
   let origin = "";
-  while (state && `${state.job_ids}` === `${jobIds}`) {
+  // Without the stored entry URL, the device may belong to another cluster.
+  while (state && `${state.job_ids}` === `${jobIds}` && entryUrls.includes(state.entry_url)) {
     const now = getUnixSeconds() + state.clock_offset;
     // After a backward step of the device's clock, the next slot could seem years away.
     if (now < state.due_until || now < state.schedules[0].time - PUNCTUAL_SECONDS) break;

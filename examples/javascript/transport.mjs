@@ -65,7 +65,6 @@ function classifyFailure(url, error, isAborted, elapsedSeconds) {
 }
 
 export class Transport {
-  #entryUrls;
   #entryIndex;
   /** The origin to which a check-in was redirected. It replaces the entry URLs until it fails. */
   preferredOrigin = null;
@@ -74,13 +73,13 @@ export class Transport {
   cdn = new Cdn();
 
   constructor(entryUrls, token) {
-    this.#entryUrls = entryUrls;
+    this.entryUrls = entryUrls;
     this.#entryIndex = Math.floor(Math.random() * entryUrls.length);
     this.token = token.trim();
   }
 
   getEntryUrl(path) {
-    const entryUrl = new URL(this.preferredOrigin ?? this.#entryUrls[this.#entryIndex]);
+    const entryUrl = new URL(this.preferredOrigin ?? this.entryUrls[this.#entryIndex]);
     const url = new URL(path, entryUrl);
     // A misconfigured node must not make the client send its token without TLS.
     const isDowngrade = entryUrl.protocol === "https:" && url.protocol !== "https:";
@@ -157,7 +156,7 @@ export class Transport {
   #getFailoverUrl(url) {
     const { pathname, search } = new URL(url);
     this.preferredOrigin = null;
-    this.#entryIndex = (this.#entryIndex + 1) % this.#entryUrls.length;
+    this.#entryIndex = (this.#entryIndex + 1) % this.entryUrls.length;
     return this.getEntryUrl(pathname + search);
   }
 }

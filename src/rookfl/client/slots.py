@@ -18,6 +18,8 @@ class SlotState(Struct, frozen=True, array_like=True):
 
     # Those that its check-in named.
     job_ids: tuple[str, ...]
+    # The lowest of its entry URLs. Without that one, the device may belong to another cluster.
+    entry_url: str
     schedules: tuple[SlotSchedule, ...]
     # The cluster's time minus the device's Unix time.
     clock_offset: float

@@ -80,16 +80,22 @@ async def test_device_with_stored_slots_connects_only_at_a_slot_and_to_an_aggreg
     # A week later, the device is between two slots, at a slot, or has just missed one.
     slots = find_slots(key, PERIOD_SECONDS, schedule.time + 7 * 86_400)
     state = device.client.slot_state
-    for offset_seconds, origin in [(-1000, None), (1, schedule.url), (100, cluster.device_urls[0])]:
+    [entry_url] = cluster.device_urls
+    [other_url] = set(map(cluster.read_url, cluster.aggregator_names)) - {schedule.url}
+    for offset_seconds, url, origin in [
+        (-1000, entry_url, None),
+        (1, entry_url, schedule.url),
+        (100, entry_url, entry_url),
+        # The stored URL must not outlive a change of the entry URLs.
+        (0.5, other_url, other_url),
+    ]:
         wall_time = slots.next_time + offset_seconds - state.clock_offset
         transport = RecordingTransport(job.transport)
-        client = AsyncDeviceClient(
-            cluster.device_urls, job.job_id, device.token, transport, slot_state=state
-        )
+        client = AsyncDeviceClient([url], job.job_id, device.token, transport, slot_state=state)
         with monkeypatch.context() as context:
             context.setattr(time, "time", lambda wall_time=wall_time: wall_time)
             delay_seconds = client.get_wake_time() - time.monotonic()
             assert delay_seconds == pytest.approx(-offset_seconds, abs=1)
             if await client.confirm_slot():
                 assert isinstance(await client.check_in(), Rejection)
-        assert [url.partition("/v1/")[0] for url in transport.urls] == [origin] * bool(origin)
+        assert [item.partition("/v1/")[0] for item in transport.urls] == [origin] * bool(origin)

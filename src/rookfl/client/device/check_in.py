@@ -99,6 +99,8 @@ class DeviceCheckIns(DeviceDownloads):
         state = self.slot_state
         if state is None or state.job_ids != (self.job_id, *self.other_jobs.functions):
             return None, 0.0
+        if state.entry_url not in self._client.entry_urls:
+            return None, 0.0
         now = time.time() + state.clock_offset
         # After a backward step of the device's clock, the next slot could seem years away.
         is_plausible = now > state.schedules[0].time - PUNCTUAL_SECONDS
@@ -172,11 +174,12 @@ class DeviceCheckIns(DeviceDownloads):
         if isinstance(reply, Assignment | Rejection):
             self.slot_state = None
             if reply.slots:
-                job_ids, offset = (
-                    (self.job_id, *self.other_jobs.functions),
-                    reply.slots[0].time - time.time(),
+                self.slot_state = SlotState(
+                    job_ids=(self.job_id, *self.other_jobs.functions),
+                    entry_url=min(self._client.entry_urls),
+                    schedules=reply.slots,
+                    clock_offset=reply.slots[0].time - time.time(),
                 )
-                self.slot_state = SlotState(job_ids, reply.slots, offset)
         if not isinstance(reply, Pending):
             self.next_check_in_time += random.uniform(
                 reply.retry.min_seconds, reply.retry.max_seconds

@@ -47,11 +47,11 @@ class FailoverClient:
 
     __slots__ = (
         "_authorization",
-        "_entry_urls",
         "_failure_times",
         "_role",
         "_transport",
         "clock",
+        "entry_urls",
         "preferred_origin",
     )
 
@@ -61,7 +61,7 @@ class FailoverClient:
         if not urls or not all(map(_ENTRY_URL_PATTERN.fullmatch, urls)):
             raise ValueError(f"urls is {urls!r}; expected a list of http(s)://HOST[:PORT] values")
         # Devices that all started at the first URL would overload that node.
-        self._entry_urls = random.sample([url.rstrip("/") for url in urls], len(urls))
+        self.entry_urls = random.sample([url.rstrip("/") for url in urls], len(urls))
         self._failure_times: dict[str, float] = {}
         self._authorization = f"Bearer {token.strip()}"
         self._transport = transport
@@ -216,12 +216,12 @@ class FailoverClient:
         source = body if body is None or isinstance(body, bytes) else _iterate_buffers(body)
         # Only a device's POSTs, check-ins and speed tests, are cheap enough to end on suspicion.
         is_cheap = self._role == "aggregator" and method == "POST"
-        has_unknown_server = is_cheap and len(self._entry_urls) == 1
+        has_unknown_server = is_cheap and len(self.entry_urls) == 1
         watch = Watch(
             _split_url(url)[0], stall_seconds, self._fetch_dead_origins, has_unknown_server
         )
         async with (
-            watch_request(watch, self._entry_urls) if self._role else nullcontext(),
+            watch_request(watch, self.entry_urls) if self._role else nullcontext(),
             self._transport.send_request(Request(method, url, headers, source)) as response,
         ):
             await check_status(url, response)
@@ -248,7 +248,7 @@ class FailoverClient:
             self.preferred_origin = origin
 
     def _resolve_url(self, target: str) -> str:
-        entry_url = min(self._entry_urls, key=lambda url: self._failure_times.get(url, 0.0))
+        entry_url = min(self.entry_urls, key=lambda url: self._failure_times.get(url, 0.0))
         origin, path = _split_url(target)
         # A misconfigured node must not make the client send its token without TLS.
         is_downgrade = entry_url.startswith("https:") and not origin.startswith("https:")

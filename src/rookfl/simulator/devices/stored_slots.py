@@ -29,4 +29,4 @@ class StoredSlots:
             time=schedule.time - _AGE_SECONDS,
             next_slot_time=schedule.time - _AGE_SECONDS,
         )
-        return SlotState(template.job_ids, (schedule,), template.clock_offset)
+        return SlotState(template.job_ids, template.entry_url, (schedule,), template.clock_offset)

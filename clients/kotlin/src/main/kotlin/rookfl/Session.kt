@@ -23,6 +23,8 @@ internal class Session(
 ) {
     val cdn by lazy { Cdn(transport.client, state, cancellation) }
 
+    val entryUrls = transport.entryUrls.map(Any::toString)
+
     fun getToken() = transport.getToken()
 
     fun fetchJson(request: Request.Builder) = transport.fetchJson(request, cancellation)

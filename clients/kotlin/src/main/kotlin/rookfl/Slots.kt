@@ -81,13 +81,15 @@ internal class SlotTimer(private val session: Session, jobIds: List<String>) {
         val first = schedules?.optJSONObject(0) ?: return
         val clockOffset = first.getDouble("time") - state.readTime() / 1000.0
         val slots = JSONObject().put("job_ids", jobNames).put("clock_offset", clockOffset)
-        state.slots = slots.put("schedules", schedules)
+        state.slots = slots.put("schedules", schedules).put("entry_url", session.entryUrls.min())
         scheduleWakeUp(slots)
     }
 
     /** Returns the origin for a check-in now, "" for an entry URL, or null without a slot. */
     fun confirmSlot(): String? {
         val slots = state.slots?.takeIf { it.getString("job_ids") == jobNames } ?: return ""
+        // Without the stored entry URL, the device may belong to another cluster.
+        if (slots.opt("entry_url") !in session.entryUrls) return ""
         val now = getClusterTime(slots)
         var origin = ""
         if (now >= (slots.findNumber("due_until") ?: now)) {

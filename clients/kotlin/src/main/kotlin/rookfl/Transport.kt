@@ -50,7 +50,7 @@ internal class Transport(
         require(urls.isNotEmpty()) { "entryUrls is empty; expected at least one URL" }
     }
 
-    private val entryUrls = urls.map { HttpUrl.get(it) }.shuffled()
+    val entryUrls = urls.map { HttpUrl.get(it) }.shuffled()
     @Volatile private var entryIndex = 0
     @Volatile private var token: String? = null
 
