@@ -31,3 +31,7 @@ Nothing is stored, so no job's record changes when another job comes or goes. An
 - Equal ranges, and a route without locales, still conflict. Otherwise a new language would silently leave an experiment on all phones.
 - The jobs of one experiment stay disjoint. If `en-GB` took phones from only one arm of `en`, the arms would differ in more than their settings.
 - A gate on `en` compares its cohort with a sample of its fleet. That sample omits the phones of `en-GB`, which would otherwise always be underrepresented.
+
+**`es-419` does not cover `es-AR`.** Ranges follow the basic filtering of RFC 4647, which knows no groups of countries. Containment was considered and not built.
+A stored job with `es-419` would silently gain phones, and the arms `es-419` and `es-MX` of a running experiment would begin to overlap. `population_shares` uses the same ranges,
+so a later change of the territory data would change weights. `es` beside `es-ES` already divides Spanish without it.

@@ -14,18 +14,22 @@ A field is null if a job published nothing for `--timeout-seconds`. It needs /de
 """
 
 import asyncio
+import json
 import math
 import statistics
 import tempfile
+import time
 from pathlib import Path
 from typing import Annotated
 
+import psutil
 import typer
 from threadpoolctl import threadpool_limits
 
 from benchmarks.command_line import JobOption, ScenarioOption, parse_settings, report_summary
 from benchmarks.portfolio.languages import WARMUP_COUNT, Language, run_languages, wait_for_versions
 from benchmarks.portfolio.regions import RegionalCluster
+from benchmarks.portfolio.verification import verify_languages
 from rookfl.client.http.transport import HttpTransport
 from rookfl.core.config import JobConfig
 from rookfl.simulator.devices.participation import Target
@@ -33,7 +37,7 @@ from rookfl.simulator.model import Preset, create_model
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
-from testkit.clusters import create_operator, verify_history
+from testkit.clusters import create_operator
 from testkit.load.load_meter import LoadMeter
 from testkit.load.server_meter import ServerMeter
 from testkit.network import enter_private_namespaces
@@ -96,6 +100,25 @@ def compare_rounds(references, languages, round_count):
     return {"round_seconds": rows, "round_ratio": ratio}
 
 
+def read_totals(meter, cluster, languages):
+    """Return the time, the number of versions, and the CPU seconds by role."""
+    process_ids = {
+        "simulator": [i for item in languages for i in item.simulation.get_process_ids()],
+        "delay_line": [cluster.delay_process_id],
+    }
+    cpu_seconds = meter.get_cpu_seconds_by_role() | {
+        role: sum(sum(psutil.Process(item).cpu_times()[:2]) for item in items)
+        for role, items in process_ids.items()
+    }
+    return time.monotonic(), sum(len(item.publication_times) for item in languages), cpu_seconds
+
+
+def summarize_costs(start, end):
+    seconds, version_count = end[0] - start[0], end[1] - start[1]
+    cores = {role: round((end[2][role] - start[2][role]) / seconds, 2) for role in end[2]}
+    return {"cores_by_role": cores, "versions_per_second": round(version_count / seconds, 2)}
+
+
 async def measure_portfolio(cluster, references, languages, model, round_count, timeout_seconds):
     meter, version = ServerMeter(cluster), WARMUP_COUNT + round_count
     load_meters = [LoadMeter(lambda: [cluster.delay_process_id])]
@@ -108,24 +131,23 @@ async def measure_portfolio(cluster, references, languages, model, round_count, 
                 await wait_for_versions([reference], [version], timeout_seconds)
             load_meters.append(load_meter)
         async with run_languages(operator, languages, model) as load_meter:
-            if await wait_for_versions(languages, [version] * len(languages), timeout_seconds):
+            await wait_for_versions(languages, [WARMUP_COUNT] * len(languages), timeout_seconds)
+            start = read_totals(meter, cluster, languages)
+            is_timed = await wait_for_versions(languages, [version] * len(languages), timeout_seconds)
+            costs = summarize_costs(start, read_totals(meter, cluster, languages))
+            print(json.dumps(costs), flush=True)
+            if is_timed:
                 loss = await measure_region_loss(cluster, languages, round_count, timeout_seconds)
         load_meters.append(load_meter)
         delay_sampler.cancel()
         peak_sizes = meter.get_peak_memory_by_role()
-
-        async def verify_job(language):
-            job = await operator.get_job(language.job_id)
-            return await verify_history(operator, language.job_id, job.latest.version)
-
-        results = await asyncio.gather(*map(verify_job, references + languages))
     return (
         compare_rounds(references, languages, round_count)
         | loss
+        | costs
         | {"abandoned_count": sum(language.abandoned_count for language in languages)}
         | {f"{role}_memory_bytes": size for role, size in peak_sizes.items()}
         | max(load_meters, key=lambda item: item.peak_utilization).summarize_load()
-        | {"verified": all(results)}
     )
 
 
@@ -168,6 +190,8 @@ def run_benchmark(
             model = encode_tensors(create_model(preset, 1))
             arguments = cluster, references, languages, model, round_count, timeout_seconds
             summary = asyncio.run(measure_portfolio(*arguments))
+            print(json.dumps(summary), flush=True)
+            summary["verified"] = verify_languages(cluster.directory, references + languages)
     report_summary(summary)
 
 

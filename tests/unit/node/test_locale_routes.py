@@ -42,6 +42,14 @@ def test_region_precedes_script_and_script_precedes_language(job_ids):
     assert sorted(router.list_routed_job_ids("entry")) == ["a", "b", "c"]
 
 
+def test_group_of_countries_matches_only_itself():
+    router = JobRouter()
+    for job in (create_route("419", "es-419"), create_route("es", "es")):
+        router.update_routes(job.job_id, None, job)
+    for locale, job_id in {"es_419": "419", "es-AR": "es"}.items():
+        assert router.route_check_in("entry", "device", create_request(locale))[0] == job_id
+
+
 def test_fleet_of_a_language_omits_the_devices_of_a_region():
     jobs = {"en": create_route("en", "en"), "en-gb": create_route("en-gb", "en-GB")}
     check_ins = {

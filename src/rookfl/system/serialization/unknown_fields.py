@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from functools import cache
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import UNSET, Struct, UnsetType, inspect
@@ -26,9 +26,9 @@ class ExtensibleRecord(Struct, frozen=True, kw_only=True):
 
 def convert_fields(fields: Fields, record_type: type[Record]) -> Record:
     """Like `msgspec.convert`, but unknown fields are kept. Modifies `fields`."""
-    for table, info in _iterate_tables(fields, _get_type_info(record_type)):  # type: ignore[arg-type]
-        unknown = list(_remove_unknown_fields(table, info))
-        if unknown and issubclass(info.cls, ExtensibleRecord):
+    for table, layout in _iterate_tables(fields, _get_layouts(record_type)):  # type: ignore[arg-type]
+        unknown = list(_remove_unknown_fields(table, layout))
+        if unknown and layout.is_extensible:
             table[UNKNOWN_FIELDS_KEY] = msgspec.msgpack.encode(unknown)
     return msgspec.convert(fields, record_type, str_keys=True)
 
@@ -36,7 +36,7 @@ def convert_fields(fields: Fields, record_type: type[Record]) -> Record:
 def export_fields(record: Struct) -> Fields:
     """The inverse of `convert_fields`. The keys of dicts are sorted."""
     fields: Fields = msgspec.to_builtins(record, builtin_types=(bytes,), order="deterministic")
-    for table, _ in _iterate_tables(fields, _get_type_info(type(record))):
+    for table, _ in _iterate_tables(fields, _get_layouts(type(record))):
         if (content := table.pop(UNKNOWN_FIELDS_KEY, None)) is not None:
             for (*parent_keys, key), value in msgspec.msgpack.decode(content):
                 parent = table
@@ -47,24 +47,38 @@ def export_fields(record: Struct) -> Fields:
     return fields
 
 
-_get_type_info = cache(inspect.type_info)
+class _Layout(NamedTuple):
+    """A struct that a value can hold. Derived once, since every node decodes every job's change."""
+
+    # The value is a list or a dict of such structs.
+    is_collection: bool
+    is_extensible: bool
+    tag_field: str | None
+    tag: object
+    names: frozenset[str | None]
+    # By name, for only the fields that can hold a struct.
+    children: dict[str, list["_Layout"]]
 
 
-def _iterate_tables(value: Any, info: inspect.Type) -> Iterator[tuple[Fields, inspect.StructType]]:
-    """Yield the dicts in `value` that represent structs, each before those within it."""
+@cache
+def _get_layouts(record_type: type) -> list[_Layout]:
+    return _list_layouts(inspect.type_info(record_type))
+
+
+def _list_layouts(info: inspect.Type) -> list[_Layout]:
     match info:
         case inspect.UnionType():
-            for member in info.types:
-                yield from _iterate_tables(value, member)
-        case inspect.StructType() if _is_table_of(value, info):
-            yield value, info
-            for field in info.fields:
-                if isinstance(child := value.get(field.encode_name), dict | list | tuple):
-                    yield from _iterate_tables(child, field.type)
+            return [layout for member in info.types for layout in _list_layouts(member)]
+        case inspect.StructType():
+            children = {field.encode_name: _list_layouts(field.type) for field in info.fields}
+            names = frozenset([*children, info.tag_field])
+            children = {name: layouts for name, layouts in children.items() if layouts}
+            is_extensible = issubclass(info.cls, ExtensibleRecord)
+            return [_Layout(False, is_extensible, info.tag_field, info.tag, names, children)]
         case inspect.CollectionType(item_type=item_info) | inspect.DictType(value_type=item_info):
-            if _can_have_unknown_fields(item_info) and isinstance(value, dict | list | tuple):
-                for item in value.values() if isinstance(value, dict) else value:
-                    yield from _iterate_tables(item, item_info)
+            if _can_have_unknown_fields(item_info):
+                return [layout._replace(is_collection=True) for layout in _list_layouts(item_info)]
+    return []
 
 
 def _can_have_unknown_fields(info: inspect.Type) -> bool:
@@ -74,23 +88,32 @@ def _can_have_unknown_fields(info: inspect.Type) -> bool:
     )
 
 
-def _is_table_of(value: object, info: inspect.StructType) -> bool:
-    return isinstance(value, dict) and (not info.tag_field or value.get(info.tag_field) == info.tag)
+def _iterate_tables(value: Any, layouts: list[_Layout]) -> Iterator[tuple[Fields, _Layout]]:
+    """Yield the dicts in `value` that represent structs, each before those within it."""
+    for layout in layouts:
+        items: Any = [value]
+        if layout.is_collection:
+            items = value.values() if isinstance(value, dict) else value
+        for table in items:
+            if _is_table_of(table, layout):
+                yield table, layout
+                for name, children in layout.children.items():
+                    if isinstance(child := table.get(name), (dict, list, tuple)):
+                        yield from _iterate_tables(child, children)
 
 
-def _remove_unknown_fields(
-    table: Fields, info: inspect.StructType
-) -> Iterator[tuple[list[str], object]]:
-    types = {field.encode_name: field.type for field in info.fields}
-    for key in [key for key in table if key not in types and key != info.tag_field]:
-        yield [key], table.pop(key)
-    for key, field_info in types.items():
-        members = field_info.types if isinstance(field_info, inspect.UnionType) else [field_info]
-        for member in members:
-            if (
-                isinstance(member, inspect.StructType)
-                and not issubclass(member.cls, ExtensibleRecord)
-                and _is_table_of(table.get(key), member)
-            ):
-                for path, value in _remove_unknown_fields(table[key], member):
+def _is_table_of(value: object, layout: _Layout) -> bool:
+    tag_field = layout.tag_field
+    return isinstance(value, dict) and (not tag_field or value.get(tag_field) == layout.tag)
+
+
+def _remove_unknown_fields(table: Fields, layout: _Layout) -> Iterator[tuple[list[str], object]]:
+    if not layout.names.issuperset(table):
+        for key in [key for key in table if key not in layout.names]:
+            yield [key], table.pop(key)
+    for key, children in layout.children.items():
+        for child in children:
+            is_plain = not (child.is_collection or child.is_extensible)
+            if is_plain and _is_table_of(table.get(key), child):
+                for path, value in _remove_unknown_fields(table[key], child):
                     yield [key, *path], value

@@ -209,6 +209,7 @@ async def test_versions_strata_rollback_and_job_state(create_job, page):
     other_job = await create_job(2, 2)
     await page.get_by_role("link", name=other_job.job_id).click()
     await expect(page.locator("#funnel")).to_contain_text("No round has opened yet")
+    await expect(page.locator("#summary h2")).to_have_text(f"Job {other_job.job_id}")
 
 
 async def test_private_job_shows_its_statistics_only_to_an_operator(create_job, cluster, page):
