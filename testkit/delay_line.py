@@ -42,6 +42,8 @@ def start_delay_line(device_name: str, delays: Mapping[tuple[str, str], float]) 
 
 
 def _delay_packets(descriptor: int, delays: Mapping[bytes, float]) -> None:
+    # With `sched_autogroup`, it would share one session's CPU time with every simulated phone.
+    os.setsid()
     packets: list[tuple[float, int, bytes]] = []
     sequence_numbers = itertools.count()
     while True:

@@ -26,16 +26,14 @@ import psutil
 import typer
 from threadpoolctl import threadpool_limits
 
-from benchmarks.command_line import JobOption, ScenarioOption, parse_settings, report_summary
+from benchmarks.command_line import JobOption, ScenarioOption, StoredStateOption, parse_settings, report_summary
 from benchmarks.portfolio.languages import WARMUP_COUNT, Language, run_languages, wait_for_versions
 from benchmarks.portfolio.regions import RegionalCluster
 from benchmarks.portfolio.verification import verify_languages
 from rookfl.client.http.transport import HttpTransport
 from rookfl.core.config import JobConfig
-from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.model import Preset, create_model
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
 from testkit.clusters import create_operator
 from testkit.load.load_meter import LoadMeter
@@ -44,7 +42,6 @@ from testkit.network import enter_private_namespaces
 
 # 2 million available phones for 39,000 invited.
 _AVAILABLE_PER_INVITED = 50
-_INVITED_PER_PROCESS = 500
 # The round in progress at the loss, and those whose cohorts were already invited.
 _RECOVERY_VERSION_COUNT = 3
 
@@ -127,10 +124,10 @@ async def measure_portfolio(cluster, references, languages, model, round_count, 
     async with HttpTransport(cluster.ca_file) as transport:
         operator = create_operator(cluster, transport)
         for reference in references:
-            async with run_languages(operator, [reference], model) as load_meter:
+            async with run_languages(cluster, operator, [reference], model) as load_meter:
                 await wait_for_versions([reference], [version], timeout_seconds)
             load_meters.append(load_meter)
-        async with run_languages(operator, languages, model) as load_meter:
+        async with run_languages(cluster, operator, languages, model) as load_meter:
             await wait_for_versions(languages, [WARMUP_COUNT] * len(languages), timeout_seconds)
             start = read_totals(meter, cluster, languages)
             is_timed = await wait_for_versions(languages, [version] * len(languages), timeout_seconds)
@@ -155,9 +152,11 @@ def run_benchmark(
     cohorts: Annotated[str, typer.Option(help="COUNTxSIZE for each size.")] = "3x2000,6x667,15x200",
     round_count: Annotated[int, typer.Option("--rounds", min=1, help="Timed, per job.")] = 4,
     aggregator_count: Annotated[int, typer.Option(min=3, max=60)] = 12,
+    selector_count: Annotated[int, typer.Option(min=3, max=30)] = 6,
     timeout_seconds: Annotated[float, typer.Option(min=1)] = 200,
     preset: Preset = "large",
     directory: Annotated[Path | None, typer.Option(help="Keeps the nodes' logs.")] = None,
+    has_stored_state: StoredStateOption = True,
     job_settings: JobOption = "",
     scenario_settings: ScenarioOption = "",
 ) -> None:
@@ -174,13 +173,11 @@ def run_benchmark(
             deltas="synthetic",
             available_count=_AVAILABLE_PER_INVITED * cohort_size,
         )
-        target = Target(cluster.device_urls, job_id, cluster.device_key, cluster.ca_file)
-        simulation = Simulation(scenario, target, math.ceil(cohort_size / _INVITED_PER_PROCESS))
         config = parse_settings(job_settings, JobConfig, cohort_size=cohort_size)
-        return Language(job_id, config, simulation)
+        return Language(job_id, config, scenario, has_stored_state=has_stored_state)
 
     with tempfile.TemporaryDirectory(prefix="rookfl-benchmark-") as path:
-        cluster = RegionalCluster(directory or Path(path), aggregator_count)
+        cluster = RegionalCluster(directory or Path(path), aggregator_count, selector_count)
         with cluster:
             references = [create_language(f"alone-{size}", size, 0) for size in set(sizes)]
             languages = [

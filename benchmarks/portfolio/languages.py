@@ -4,28 +4,36 @@ import asyncio
 import contextlib
 import itertools
 import json
+import math
 import statistics
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from rookfl.core.config import JobConfig
 from rookfl.core.records.rounds import Phase
+from rookfl.simulator.devices.participation import Target
+from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.simulation import Simulation
 from testkit.load.load_meter import LoadMeter
+from testkit.stored_slots import estimate_period, read_stored_slots
 
 # The cohorts of the first rounds are invited together.
 WARMUP_COUNT = 3
 
-_POLL_SECONDS = 1.0
+_INVITED_PER_PROCESS = 500
+_CREATION_BATCH_SIZE = 6
+_POLL_SECONDS = 2.0
 
 
 @dataclass
 class Language:
     job_id: str
     config: JobConfig
-    simulation: Simulation
+    scenario: Scenario
     # The cluster's time of each version from 1, so that a slow read of the operator adds nothing.
     publication_times: list[float] = field(default_factory=list)
+    has_stored_state: bool = True
+    simulation: Simulation | None = None
     abandoned_count: int = 0
     leader: str | None = None
     _last_round_id: int = 0
@@ -38,6 +46,16 @@ class Language:
         """Later rounds do more work, so every job is timed at the same version numbers."""
         seconds = self.list_round_seconds()[WARMUP_COUNT - 1 :][:round_count]
         return statistics.mean(seconds) if len(seconds) == round_count else None
+
+    async def create_job(self, cluster, operator, model):
+        await operator.create_job(self.job_id, self.config, model)
+        target = Target(cluster.device_urls, self.job_id, cluster.device_key, cluster.ca_file)
+        if self.has_stored_state:
+            period_seconds = estimate_period(self.scenario, self.config)
+            slots = await read_stored_slots(cluster, self.job_id, period_seconds)
+            target = replace(target, stored_slots=slots)
+        process_count = math.ceil(self.config.cohort_size / _INVITED_PER_PROCESS)
+        self.simulation = Simulation(self.scenario, target, process_count)
 
     async def follow_job(self, operator):
         while True:
@@ -62,10 +80,11 @@ class Language:
 
 
 @contextlib.asynccontextmanager
-async def run_languages(operator, languages, model):
+async def run_languages(cluster, operator, languages, model):
     """Create the jobs and run their phones. The context's value meters those."""
-    for language in languages:
-        await operator.create_job(language.job_id, language.config, model)
+    for batch in range(0, len(languages), _CREATION_BATCH_SIZE):
+        items = languages[batch : batch + _CREATION_BATCH_SIZE]
+        await asyncio.gather(*(item.create_job(cluster, operator, model) for item in items))
     meter = LoadMeter(lambda: [i for item in languages for i in item.simulation.get_process_ids()])
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(meter.sample_utilization())]
@@ -75,8 +94,7 @@ async def run_languages(operator, languages, model):
         yield meter
         for task in tasks:
             task.cancel()
-    for language in languages:
-        await operator.stop_job(language.job_id)
+    await asyncio.gather(*(operator.stop_job(language.job_id) for language in languages))
 
 
 async def wait_for_versions(languages, versions, timeout_seconds):

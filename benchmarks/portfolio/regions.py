@@ -17,11 +17,11 @@ _FIRST_PORT = 7000
 class RegionalCluster(LocalCluster):
     """Requires `enter_private_namespaces`. Each node is a machine, and each region a domain."""
 
-    def __init__(self, directory: Path, aggregator_count: int) -> None:
+    def __init__(self, directory: Path, aggregator_count: int, selector_count: int) -> None:
         counts = {
             "coordinator": _COORDINATOR_COUNT,
             "aggregator": aggregator_count,
-            "selector": _REGION_COUNT,
+            "selector": selector_count,
         }
         self.regions = {
             f"{role}-{index}": index % _REGION_COUNT
