@@ -26,7 +26,13 @@ import psutil
 import typer
 from threadpoolctl import threadpool_limits
 
-from benchmarks.command_line import JobOption, ScenarioOption, StoredStateOption, parse_settings, report_summary
+from benchmarks.command_line import (
+    JobOption,
+    ScenarioOption,
+    StoredStateOption,
+    parse_settings,
+    report_summary,
+)
 from benchmarks.portfolio.languages import WARMUP_COUNT, Language, run_languages, wait_for_versions
 from benchmarks.portfolio.regions import RegionalCluster
 from benchmarks.portfolio.verification import verify_languages
@@ -130,7 +136,9 @@ async def measure_portfolio(cluster, references, languages, model, round_count, 
         async with run_languages(cluster, operator, languages, model) as load_meter:
             await wait_for_versions(languages, [WARMUP_COUNT] * len(languages), timeout_seconds)
             start = read_totals(meter, cluster, languages)
-            is_timed = await wait_for_versions(languages, [version] * len(languages), timeout_seconds)
+            is_timed = await wait_for_versions(
+                languages, [version] * len(languages), timeout_seconds
+            )
             costs = summarize_costs(start, read_totals(meter, cluster, languages))
             print(json.dumps(costs), flush=True)
             if is_timed:

@@ -19,6 +19,8 @@ from rookfl.node.peers.selection import GetCandidates
 from rookfl.node.peers.tasks import PutCheckpoint
 from rookfl.node.peers.transport import PEER_PATH, HttpPeerTransport, _encode_request
 from rookfl.protocol.errors import RefusalError, UnavailableError
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
 
 
 @given(st.binary(max_size=300), st.integers(0, 2**40))
@@ -108,6 +110,42 @@ async def test_checkpoint_that_stops_moving_times_out(monkeypatch, read_size):
 async def test_small_request_times_out():
     with pytest.raises(UnavailableError):
         await call_peer(ReadState(), delay_seconds=60, timeout_seconds=0.1)
+
+
+@pytest.mark.parametrize("has_etcd", [False, True], ids=["poll", "etcd"])
+async def test_cancelled_request_keeps_its_connection(has_etcd):
+    connections, has_arrived, may_reply = [], asyncio.Event(), asyncio.Event()
+
+    async def send_reply(http_request):
+        connections.append(http_request.transport)
+        has_arrived.set()
+        await may_reply.wait()
+        return web.Response(status=503)
+
+    application = web.Application()
+    application.router.add_post("/{path:.*}", send_reply)
+    async with (
+        test_utils.TestServer(application) as server,
+        # The second request waits for the first one's connection, or else for its slot.
+        aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=1)) as session,
+    ):
+        url = str(server.make_url(""))
+
+        def send_request():
+            if has_etcd:
+                return EtcdStore(session, [url], "test/", 60).run_transaction(Transaction("key"))
+            transport = HttpPeerTransport(session, KeyRing("token"), 60)
+            return transport.call(url, GetCandidates("job", 1))
+
+        task = asyncio.create_task(send_request())
+        await has_arrived.wait()
+        task.cancel()
+        await asyncio.wait([task])
+        may_reply.set()
+        with pytest.raises(UnavailableError):
+            await send_request()
+    assert len(connections) > 1
+    assert len(set(connections)) == 1
 
 
 @pytest.mark.timeout(60)

@@ -12,7 +12,14 @@ import msgspec
 from rookfl.coordinator.dashboard.activity_store import ActivityStore
 from rookfl.coordinator.dashboard.events import Change, find_changes
 from rookfl.core.rounds.nodes import Node
-from rookfl.node.monitoring.activity import Activity, Attempt, Event, EventKind, StratumCounts
+from rookfl.node.monitoring.activity import (
+    Activity,
+    Attempt,
+    Event,
+    EventKind,
+    StratumCounts,
+    is_recent_attempt,
+)
 from rookfl.node.peers.control import GetActivity
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
@@ -65,12 +72,23 @@ class ActivityMonitor:
                 now, view = time.monotonic(), self._view
                 if view.snapshot.shard_heads or not view.is_connected:
                     self._active_at = now
-                if now < self._active_at + _IDLE_SECONDS or now > polled_at + _IDLE_SECONDS:
-                    polled_at = now
-                    for name, node in view.snapshot.nodes.items():
-                        if name != view.node.name and (name not in polls or polls[name].done()):
-                            polls[name] = task_group.create_task(self._poll_node(node))
+                nodes = self._select_sources() if now < self._active_at + _IDLE_SECONDS else []
+                if now > polled_at + _IDLE_SECONDS:
+                    polled_at, nodes = now, list(view.snapshot.nodes.values())
+                for node in nodes:
+                    name = node.name
+                    if name != view.node.name and (name not in polls or polls[name].done()):
+                        polls[name] = task_group.create_task(self._poll_node(node))
                 await asyncio.sleep(_POLL_SECONDS)
+
+    def _select_sources(self) -> list[Node]:
+        """The cluster's leader polls every node, and relays the records to the coordinators."""
+        view, snapshot = self._view, self._view.snapshot
+        leader = snapshot.live_nodes.get(snapshot.leader.instance or "")
+        is_relayed = leader and leader != view.node and leader.instance in self.reachable_instances
+        return (
+            [leader] if leader and is_relayed and view.is_connected else [*snapshot.nodes.values()]
+        )
 
     def _observe_snapshot(self, snapshot: Snapshot) -> None:
         before, self._snapshot = self._snapshot, snapshot
@@ -144,7 +162,8 @@ class ActivityMonitor:
             logger.warning("ignoring the monitoring records of %s: %s", node.name, error)
             return
         # The next snapshot could otherwise predate a round in the reply, and discard its record.
-        if not activity.attempts.keys() <= self.store.attempts.keys():
+        new_keys = activity.attempts.keys() - self.store.attempts.keys()
+        if not all(is_recent_attempt(self._view.snapshot, key) for key in new_keys):
             try:
                 await self._view.read()
             except UnavailableError:

@@ -32,6 +32,8 @@ logger = logging.getLogger(__name__)
 
 # For this long after a slow or failed publication, every coordinator derives each version.
 _LATENESS_SECONDS = 60.0
+# In multiples of node_timeout_seconds.
+_MAX_HEDGE_FACTOR = 2
 
 # By coordinator name: the reply to `StoreVersion`.
 Confirmations = Mapping[str, asyncio.Task[StoredVersion]]
@@ -107,7 +109,10 @@ class BlobReplicator:
     async def fetch_blob(self, blob_id: BlobId) -> bytes:
         others = self._view.snapshot.rank_coordinators(blob_id.job_id)
         others = [node for node in others if node != self._view.node]
-        return await fetch_content(self._transport, others, GetBlob(blob_id))
+        job = self._view.snapshot.jobs.get(blob_id.job_id)
+        # A sum or an optimizer's state has about twice the size of the model.
+        size = 2 * job.latest.model_size if job else 0
+        return await fetch_content(self._transport, others, GetBlob(blob_id), size)
 
     async def is_blob_lost(self, blob_id: BlobId) -> bool:
         """Return whether every coordinator confirms that it has no intact copy."""
@@ -177,6 +182,11 @@ class BlobReplicator:
         """
         record, derivers = publication.record, {self._view.node.name, *(confirmations or ())}
         hedge_seconds = get_hedge_seconds(record.model_size)
+        if confirmations and job.active_round:
+            # If this node was slow, its followers are too, and a hedge would add to their load.
+            own_seconds = self._view.clock.get_time() - job.active_round.phase_started_at
+            limit_seconds = _MAX_HEDGE_FACTOR * self._view.timeout_seconds
+            hedge_seconds = max(hedge_seconds, min(own_seconds / 2, limit_seconds))
 
         async def store_on(name: str) -> tuple[str, bytes]:
             node = self._view.snapshot.nodes.get(name)

@@ -9,3 +9,7 @@ class PeerRequest(Struct, frozen=True, tag=True):
 
 class ContentRequest(PeerRequest, frozen=True):
     """Its last field is a large `content`, which is sent and decoded without a copy."""
+
+
+class PollRequest(PeerRequest, frozen=True):
+    """It is frequent and cheap, so it outlasts a cancelled caller and keeps its connection."""

@@ -1,7 +1,7 @@
 """Requests that store blobs and check the quality of versions."""
 
 from rookfl.core.records.identifiers import BlobId
-from rookfl.node.peers import ContentRequest, PeerRequest
+from rookfl.node.peers import ContentRequest, PeerRequest, PollRequest
 
 
 class PutBlob(ContentRequest, frozen=True):
@@ -15,7 +15,7 @@ class AwaitCatchUp(PeerRequest, frozen=True):
     """To a coordinator. The reply is the ID of a job whose published blobs it lacks, or empty."""
 
 
-class GetScores(PeerRequest, frozen=True):
+class GetScores(PollRequest, frozen=True):
     """To an aggregator. The reply has each `DeviceReport` of the guard's check, by device tag."""
 
     job_id: str

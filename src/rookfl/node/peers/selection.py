@@ -1,10 +1,10 @@
 """The leader's requests for candidates, invited devices and fleet samples."""
 
 from rookfl.core.rounds.pipeline import SelectionPurpose
-from rookfl.node.peers import PeerRequest
+from rookfl.node.peers import PollRequest
 
 
-class GetCandidates(PeerRequest, frozen=True):
+class GetCandidates(PollRequest, frozen=True):
     """To an aggregator. The reply is a MessagePack map from pseudonym to `Candidate`."""
 
     job_id: str
@@ -17,17 +17,17 @@ class GetCandidates(PeerRequest, frozen=True):
     purpose: SelectionPurpose | None = None
 
 
-class GetDeferredDevices(PeerRequest, frozen=True, tag="GetAbsences"):
+class GetDeferredDevices(PollRequest, frozen=True, tag="GetAbsences"):
     """To an aggregator. The reply is the job's `DeferredDevices`."""
 
     job_id: str
 
 
-class ListSampledJobs(PeerRequest, frozen=True):
+class ListSampledJobs(PollRequest, frozen=True):
     """To an aggregator. The reply has the IDs of the jobs with recent check-ins."""
 
 
-class GetFleetSample(PeerRequest, frozen=True):
+class GetFleetSample(PollRequest, frozen=True):
     """To an aggregator. The reply has the job's `SampledCheckIn` by rank."""
 
     job_id: str
@@ -35,7 +35,7 @@ class GetFleetSample(PeerRequest, frozen=True):
     attribute_names: list[str]
 
 
-class GetFleetRanks(PeerRequest, frozen=True):
+class GetFleetRanks(PollRequest, frozen=True):
     """To an aggregator. The reply lists the sample's ranks, scaled to [0, 1)."""
 
     job_id: str
@@ -43,14 +43,14 @@ class GetFleetRanks(PeerRequest, frozen=True):
     start_time: float | None = None
 
 
-class TakeSlots(PeerRequest, frozen=True):
+class TakeSlots(PollRequest, frozen=True):
     """To an aggregator. The reply has the `SlotReport` of each of these jobs that has one."""
 
     # A leader of format 5 sends none, and gets the tags of every job's `seen_slots`.
     job_ids: list[str] | None = None
 
 
-class GetReadiness(PeerRequest, frozen=True):
+class GetReadiness(PollRequest, frozen=True):
     """To an aggregator. The reply has a `Readiness` for each of these invited rounds."""
 
     job_id: str

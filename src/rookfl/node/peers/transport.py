@@ -9,10 +9,11 @@ import aiohttp
 import msgspec
 
 from rookfl.auth.key_rings import KeyRing
-from rookfl.node.peers import ContentRequest, PeerRequest
+from rookfl.node.peers import ContentRequest, PeerRequest, PollRequest
 from rookfl.node.send_progress import MonitoredBody
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.messagepack import encode_parts
+from rookfl.system.tasks import run_to_completion
 
 PEER_PATH = "/v1/peer"
 # A connection moves one buffer per loop iteration. With aiohttp's default size, a checkpoint takes
@@ -41,7 +42,7 @@ class HttpPeerTransport:
         timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
         # `sock_read` starts once the kernel has the body, which may leave slowly.
         has_content = isinstance(request, ContentRequest)
-        return await send_peer_request(
+        call = send_peer_request(
             self._session,
             self._peer_token,
             peer_url + PEER_PATH,
@@ -50,6 +51,7 @@ class HttpPeerTransport:
             head_timeout_seconds=None if has_content else timeout_seconds,
             stall_timeout_seconds=timeout_seconds if has_content else None,
         )
+        return await (run_to_completion(call) if isinstance(request, PollRequest) else call)
 
 
 async def send_peer_request(
@@ -68,14 +70,15 @@ async def send_peer_request(
     """
     headers = {"Authorization": f"Bearer {peer_token.get_active_key()}"}
     method = "GET"
-    body: AsyncIterator[memoryview] | MonitoredBody | None = None
+    body: bytes | MonitoredBody | None = None
     stall_limit: AbstractAsyncContextManager[None] = nullcontext()
-    if body_parts:
-        method, body = "POST", _iterate_blocks(body_parts)
+    if stall_timeout_seconds is not None:
+        method, body = "POST", MonitoredBody(_iterate_blocks(body_parts))  # type: ignore[arg-type]
         headers["Content-Length"] = str(sum(map(len, body_parts)))
-        if stall_timeout_seconds is not None:
-            body = MonitoredBody(body)  # type: ignore[arg-type]
-            stall_limit = body.limit_stall(stall_timeout_seconds)
+        stall_limit = body.limit_stall(stall_timeout_seconds)
+    elif body_parts:
+        # aiohttp sends bytes in one packet with the head.
+        method, body = "POST", b"".join(body_parts)
     try:
         async with stall_limit:
             async with asyncio.timeout(head_timeout_seconds):

@@ -25,8 +25,12 @@ from rookfl.storage.etcd.transactions import (
 from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.records import MAX_TRANSACTION_SIZE
 from rookfl.system.notifications import wait_for_event
+from rookfl.system.tasks import run_to_completion
 
 _ATTEMPT_COUNT = 6
+# A transaction is hedged no earlier than this multiple of the recent ones' duration.
+_HEDGE_FACTOR = 3
+_SMOOTHING_WEIGHT = 0.125
 _PROBE_COUNT = 3
 _MIN_GAIN_SECONDS = 0.02
 _MAX_PROBE_INTERVAL_SECONDS = 60.0
@@ -115,6 +119,7 @@ class EtcdStore(MetadataStore):
         self._prefix = prefix
         self._timeout_seconds = timeout_seconds
         self._preferred_index = 0
+        self._mean_transaction_seconds = 0.0
         # By origin.
         self._member_indices: dict[str, int] = {}
         self._avoided_hosts: Collection[str] = ()
@@ -195,13 +200,26 @@ class EtcdStore(MetadataStore):
         body = self._encode_transaction(transaction)
         attempt_count = max(_ATTEMPT_COUNT, len(self._endpoints))
         indices = [(self._preferred_index + i) % len(self._endpoints) for i in range(attempt_count)]
+        loop = asyncio.get_running_loop()
+
+        async def post_transaction(index: int) -> tuple[int, bytes]:
+            started_at = loop.time()
+            reply = await self._post_request(index, "txn", body)
+            error_seconds = loop.time() - started_at - self._mean_transaction_seconds
+            self._mean_transaction_seconds += _SMOOTHING_WEIGHT * error_seconds
+            return reply
+
+        # A second copy of a write fails its comparison, which every node must then confirm.
+        hedge_seconds = min(
+            _HEDGE_FACTOR * self._mean_transaction_seconds, self._timeout_seconds / 3
+        )
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 # A member silently drops a proposal that it forwarded to a dead Raft leader.
                 [(index, content), *_] = await call_hedged(
-                    lambda index: self._post_request(index, "txn", body),
+                    post_transaction,
                     indices,
-                    hedge_seconds=self._timeout_seconds / attempt_count,
+                    hedge_seconds=max(hedge_seconds, self._timeout_seconds / attempt_count),
                 )
         except TimeoutError:
             raise UnavailableError(f"etcd gave no answer in {self._timeout_seconds} s") from None
@@ -303,10 +321,17 @@ class EtcdStore(MetadataStore):
         return msgspec.json.decode(content, type=_RangeResponse)
 
     async def _post_request(self, index: int, method: str, body: bytes) -> tuple[int, bytes]:
+        """A cancellation would close the connection, and a new one is too slow to win a hedge."""
+        return await run_to_completion(self._send_request(index, method, body))
+
+    async def _send_request(self, index: int, method: str, body: bytes) -> tuple[int, bytes]:
         # The list may have been reloaded since `index` was chosen.
         endpoint = self._endpoints[index % len(self._endpoints)]
         try:
-            async with self._session.post(f"{endpoint}/v3/kv/{method}", data=body) as response:
+            async with (
+                asyncio.timeout(self._timeout_seconds),
+                self._session.post(f"{endpoint}/v3/kv/{method}", data=body) as response,
+            ):
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"etcd at {endpoint}: {error}") from error
