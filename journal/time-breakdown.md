@@ -9,3 +9,68 @@ A run with phones that are not saturated, real 8 MB training and the target's th
 
 The smallest cluster for that has the five coordinators, the six aggregator machines that carry the load, and enough cores for 3,600 real
 trainings within a round. 80 cores [were saturated](main-job.md#where-the-open-time-goes), so it has 112.
+
+## Method
+
+| Machines (AMD EPYC VMs; the hosts took 11% to 21% of their time) | Processes |
+|---|---|
+| 5 of 4 cores, in three regions that are 60, 100 and 150 ms apart | A coordinator and an etcd member each |
+| 6 of 8 cores, two per region | 2 aggregators and 2 selectors each |
+| 14 of 8 cores, 80 ms from every region, with 0.5% loss each way | 8 simulator processes each: 800,000 new phones within 300 s, seed 7, real training of the 8 MB preset |
+
+[`hosts`](../benchmarks/time_to_target/hosts.py) has the steps, and `python -m benchmarks.time_to_target.phases` makes the tables from the nodes' logs, the phones' traces and samples of `/proc`.
+The traffic ran through tunnels that use the machines' cores. Each run followed a discarded one that compiled the kernels.
+
+## The first run
+
+One verified run at 4c75a787 took **252 s**: 11.4 s and 20 rounds of 12.0 s. **The limit for these 20 rounds is 111 s,** so it took 2.3 times that.
+
+The limit is 7.5 s [before round 1](main-job.md#each-remaining-second-against-its-floor), and 5.2 s per round. Of those, 3.9 s are measured: the time in which 97% of the counted phones
+download, train and upload on their own links. The rest is calculated: five round trips of a phone (0.4 s), three commits (0.2 s), a sum to a second region and then to the
+leader (0.35 s), the optimizer (0.1 s), and the model to the farthest region with its encoding (0.25 s).
+
+Seconds from a round's opening, as medians over rounds 5 to 20:
+
+| Phase | Who | Half | 90% | Last | Long tail |
+|---|---|---|---|---|---|
+| First assignment | 12 aggregators | 0.16 | 0.64 | 0.71 | 0.07 |
+| Assigned | 3,600 counted phones | 0.30 | 0.92 | 2.76 | 1.84 |
+| Downloaded | | 1.98 | 2.89 | 5.71 | 2.82 |
+| Trained | | 3.86 | 4.82 | 6.92 | 2.10 |
+| Uploaded | | 4.64 | 5.64 | 7.58 | 1.94 |
+| Closed | The leader | | | 8.24 | |
+| Last checkpoint committed | 12 aggregators | 9.00 | 9.93 | 10.32 | 0.39 |
+| Version derived | 3 coordinators | 10.89 | 10.91 | 10.91 | 0 |
+| Published; the next round is open | The leader | | | 11.56; 11.84 | |
+| The next copies are ready | 12 aggregators | 11.71 | 12.36 | 12.42 | 0.06 |
+
+| Request: seconds to the response's head, less the phone's own link | Median | Slowest 1% |
+|---|---|---|
+| Check-in, with its handshake and any hold | 0.42 | 4.69 |
+| Download of a difference or a whole preview | 0.58 | 2.38 |
+| Speed test | 0.13 | 0.90 |
+| Upload, until its receipt | 2.78 | 5.60 |
+
+From the opening until 90% have uploaded:
+
+| Who | Computing | Sending | Disk | Waiting, and for what |
+|---|---|---|---|---|
+| A counted phone, of 4.4 s | 1.4 s | 0.8 s | | 2.2 s: 0.5 for its assignment, 1.3 for its download, 0.3 for a simulator's core and 0.2 in its upload |
+| An aggregator's event loop | 60% | 11% in the kernel | 0 | 2% for a core, and 26% for phones |
+| An aggregator machine | 45% of its cores | 258 MB/s | 0 | It has only four event loops. |
+| A selector | 38% | 5% in the kernel | 0 | 53% for phones |
+| A coordinator; its etcd member | 19%; 15% | 4%; 11% in the kernel | 32% busy | For the round |
+
+**Why the last were last.** The last tenth of the phones had *faster* links than the others (39 against 30 Mbit/s), and 0.3 s more of their own work. They waited 3.0 s for servers and network
+instead of 1.7. One machine in the farthest region, which was assigned 0.5 s later, had a fifth of its phones among them. The last aggregators were waiting for another region to store their checkpoint:
+that took 0.8 s in the median, and up to 2.6 s.
+
+**So the round mostly waits, and the coordination must change before the CPU time matters:**
+
+| Seconds per round above the limit | Cause |
+|---|---|
+| 2.7 | From the close to the next opening, which takes 3.6 s: replication, the sum, the optimizer, the store and two commits run one after another. |
+| 2.2 | The close comes that long after 97% have uploaded, and usually after the last upload. |
+| 1.7 | The assignment and the download wait, at the burst of each opening. |
+
+The servers used 203 CPU-seconds per round on these machines, of which 63 were the selectors' and 16 etcd's. A wrong guess was that slow phones make the tail.

@@ -55,7 +55,9 @@ def read_trace(directory, job_id):
         for record in decoder.decode_lines(path.read_bytes()):
             if isinstance(record, RequestRecord):
                 requests.append(record)
-            elif record.job_id == job_id and "accepted" in record.marks:
+            elif (
+                record.job_id == job_id and "accepted" in record.marks and not record.is_evaluation
+            ):
                 members[record.round_id].append(record)
     return members, requests
 
@@ -134,7 +136,9 @@ def print_requests(requests, start_time, end_time):
     waits = defaultdict(list)
     for request in requests:
         if start_time <= request.start.unix_time < end_time:
-            path = re.sub(r"/[0-9a-f]{32,}[^/]*|/\d+", "/*", urlsplit(request.url).path)
+            path = re.sub(
+                r"(?<=/models/).*|(?<=/files/).*|(?<=/)\d+", "*", urlsplit(request.url).path
+            )
             waits[request.method, path, str(request.status)].append(
                 split_seconds(request.start, request.end)[2]
             )
@@ -163,7 +167,7 @@ def print_utilization(directory, windows_by_name):
                 processes[process_id, item["role"]].append(
                     item | {"unix_time": sample["unix_time"]}
                 )
-        roles = ", ".join(sorted({role for _, role in processes}))
+        roles = ", ".join(sorted({role for _, role in processes})) or "none"
         for name, windows in windows_by_name.items():
             cpu, steal, disk, network = (
                 compute_rate(samples, lambda item, key=key: item[key], windows)

@@ -73,9 +73,16 @@ def train(model, settings, sequences):
 
 
 def train_phone(model, settings, phone):
-    """The function for `rookfl simulate --train`. Each simulated phone has one passage."""
+    """The function for `--train`. Each simulated phone has one passage."""
     start = random.Random(phone.device_id).randrange(len(TRAINING_SEQUENCES))
     return train(model, settings, TRAINING_SEQUENCES[start : start + phone.example_count])
+
+
+def score(model):
+    """The function for `rookfl sweep --score`."""
+    module = NextWordModel()
+    load_module(module, model)
+    return 100 * compute_metrics(module, HELD_OUT_SEQUENCES)["accuracy"].item()
 
 
 if __name__ == "__main__":

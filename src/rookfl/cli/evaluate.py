@@ -1,4 +1,4 @@
-"""`rookfl evaluate`: score a keyboard model on the test authors of a corpus."""
+"""`rookfl evaluate`: score a model on held-out data."""
 
 import statistics
 from pathlib import Path
@@ -8,39 +8,59 @@ import msgspec
 import typer
 
 from rookfl.cli.common.options import CommandError, JsonOption
-from rookfl.cli.common.text_options import CorpusOption, print_suggestions
+from rookfl.cli.common.text_options import (
+    CorpusOption,
+    ScoreOption,
+    import_user_function,
+    print_suggestions,
+    report_user_errors,
+)
 
 
 def evaluate_model(
-    model_file: Annotated[Path, typer.Argument(help="A model from `rookfl model --architecture`.")],
-    corpus_name: CorpusOption,
+    model_file: Annotated[
+        Path, typer.Argument(help="Without --score, a model from `rookfl model --architecture`.")
+    ],
+    corpus_name: CorpusOption = None,
+    scoring_function: ScoreOption = None,
     prefixes: Annotated[
         list[str] | None,
         typer.Option("--prefix", help="Text to continue. Repeatable. Default: common prefixes."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print a keyboard model's accuracy on test authors, and its next-word suggestions."""
+    """Print a model's accuracy on test authors, and a built-in model's next-word suggestions."""
+    from rookfl.client.model_files import read_model_file
     from rookfl.simulator.model import IncompatibleJobError
+    from rookfl.simulator.population import create_population
+    from rookfl.simulator.scenario import Scenario
+    from rookfl.simulator.scoring import Scorer
     from rookfl.simulator.text.models import find_architecture
     from rookfl.simulator.workloads import TextWorkload
     from rookfl.tensors.control_variates import split_controls
     from rookfl.tensors.model_import import import_model
 
-    assert corpus_name is not None
+    if not (corpus_name or scoring_function):
+        raise typer.BadParameter("expected --corpus, --score or both")
+    if prefixes and scoring_function:
+        raise typer.BadParameter("--prefix needs a built-in model, and excludes --score")
+    score = import_user_function(scoring_function)
     try:
-        model, _ = split_controls(import_model(model_file.read_bytes()))
-        workload = TextWorkload(find_architecture(model), corpus_name)
+        model, _ = split_controls(import_model(read_model_file(model_file)))
+        architecture = None if score else find_architecture(model)
     except (IncompatibleJobError, ValueError) as error:
         raise CommandError(f"{model_file}: {error}") from error
-    sources = workload.corpus.held_out_sets["test"]
-    accuracies = dict(zip(sources, workload.compute_accuracies(model), strict=True))
-    accuracy = statistics.fmean(accuracies.values())
-    suggestions = workload.suggest_words(model, prefixes)
+    population = create_population(Scenario(), corpus_name, architecture)
+    with report_user_errors():
+        accuracies = Scorer(population, score).score_model(model)
+    accuracy, suggestions = statistics.fmean(accuracies.values()), {}
+    if architecture and corpus_name:
+        suggestions = TextWorkload(architecture, corpus_name).suggest_words(model, prefixes)
     if as_json:
         result = {"accuracy": accuracy, "accuracies": accuracies, "suggestions": suggestions}
         typer.echo(msgspec.json.encode(result))
         return
-    details = ", ".join(f"{source!r} {value:.1f}%" for source, value in accuracies.items())
-    typer.echo(f"Accuracy on test authors: {accuracy:.1f}% ({details})")
+    title, template = ("Score", "{:.4g}") if score else ("Accuracy on test authors", "{:.1f}%")
+    details = ", ".join(f"{name!r} {template.format(value)}" for name, value in accuracies.items())
+    typer.echo(f"{title}: {template.format(accuracy)} ({details})")
     print_suggestions(suggestions)

@@ -19,6 +19,7 @@ from rookfl.cli import (
     privacy,
     rotation,
     simulate,
+    sweep,
     token,
     verify,
 )
@@ -72,6 +73,7 @@ app.command("openapi")(openapi.print_description)
 app.command("model")(model.write_model)
 app.command("evaluate")(evaluate.evaluate_model)
 app.command("simulate")(simulate.simulate_phones)
+app.command("sweep")(sweep.run_sweep)
 app.command("demo")(demo.run_demo)
 add_path_checks(app)
 

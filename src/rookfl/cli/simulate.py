@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -21,7 +20,7 @@ from rookfl.cli.common.options import (
     JsonOption,
     resolve_device_connection,
 )
-from rookfl.cli.common.text_options import CorpusOption
+from rookfl.cli.common.text_options import CorpusOption, TrainOption, add_working_directory
 from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
@@ -39,14 +38,7 @@ def simulate_phones(
             "--job-id", help="The job that the phones train. Repeat it for several. Default: model."
         ),
     ] = None,
-    training_function: Annotated[
-        str | None,
-        typer.Option(
-            "--train",
-            metavar="MODULE:FUNCTION",
-            help="Each phone calls FUNCTION(model, settings, phone). Default: the built-in model.",
-        ),
-    ] = None,
+    training_function: TrainOption = None,
     corpus_name: CorpusOption = None,
     process_count: Annotated[
         int | None,
@@ -84,11 +76,10 @@ def simulate_phones(
     scenario = read_config(scenario_file, Scenario)
     if training_function is not None:
         scenario = msgspec.structs.replace(scenario, training_function=training_function)
-    if corpus_name is not None and (scenario.training_function or scenario.deltas != "trained"):
-        raise CommandError('--corpus excludes a training function and deltas = "synthetic"')
-    # A console script's path lacks the working directory. The processes inherit `sys.path`.
+    if corpus_name is not None and scenario.deltas != "trained":
+        raise CommandError('--corpus excludes deltas = "synthetic"')
     if scenario.training_function:
-        sys.path.append(str(Path.cwd()))
+        add_working_directory()
     indices = None if process_range is None else parse_process_range(process_range, process_count)
     connection = resolve_device_connection(cluster_directory, urls, key_file, ca_file)
     job_id, *other_job_ids = dict.fromkeys(job_ids or ["model"])

@@ -220,11 +220,19 @@ def create_update(
     result: object, base: Tensors, assignment: Assignment, seed: int | None = None
 ) -> Update | None:
     """Check and encode what a training function returned for `base`. None means it declined."""
+    if (parts := compute_delta(result, base, assignment)) is None:
+        return None
+    delta, example_count, metrics = parts
+    return create_delta_update(delta, base, example_count, metrics, assignment, seed)
+
+
+def compute_delta(
+    result: object, base: Tensors, assignment: Assignment
+) -> tuple[Tensors, int, dict[str, float]] | None:
+    """Like `create_update`, but return the delta, the example count and the collected metrics."""
     if (result := check_result(result)) is None:
         return None
-    result = _restore_base_names(result, base)
-    delta, example_count, metrics = _subtract_base(result, base, assignment, False)
-    return create_delta_update(delta, base, example_count, metrics, assignment, seed)
+    return _subtract_base(_restore_base_names(result, base), base, assignment, False)
 
 
 def _restore_base_names(result: TrainingResult, model: Tensors) -> TrainingResult:

@@ -22,6 +22,7 @@ from rookfl.simulator.scenario import (
 
 if TYPE_CHECKING:
     from rookfl.simulator.text.corpus import Corpus
+    from rookfl.simulator.text.models import Architecture
 
 _LINK_CLASS_BOUNDS_MBIT_PER_SECOND = (2, 5, 12)
 # A phone derives its link class from a noisy measurement of its link quality.
@@ -213,6 +214,16 @@ class Population:
         dialect = self._dialect_mixes[group_index].draw_index(random)
         deviation = random.gauss(0, self.scenario.groups[group_index].quality_sigma)
         return dialect, self._mean_qualities[group_index][dialect] + deviation
+
+
+def create_population(
+    scenario: Scenario, corpus_name: str | None, architecture: "Architecture | None"
+) -> Population:
+    """A corpus has the vocabulary of the built-in `architecture`, or else all its words."""
+    from rookfl.simulator.text.corpus import FULL_VOCABULARY_SIZE, load_corpus
+
+    size = architecture.vocabulary_size if architecture else FULL_VOCABULARY_SIZE
+    return Population(scenario, load_corpus(corpus_name, size) if corpus_name else None)
 
 
 def _draw_early_phase(config: DropoutConfig, random: Random) -> EarlyPhase | None:

@@ -17,7 +17,7 @@ from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.model import IncompatibleJobError
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.text.corpus import Corpus, load_corpus
+from rookfl.simulator.text.corpus import FULL_VOCABULARY_SIZE, Corpus, load_corpus
 from rookfl.simulator.text.models import find_architecture
 from rookfl.system.process.file_limit import raise_file_limit
 from rookfl.system.process.memory import create_allocator_environment
@@ -105,6 +105,8 @@ class Simulation:
                 await other.get_latest_version()
             if self._corpus_name is None:
                 return None
+            if self._scenario.training_function:
+                return load_corpus(self._corpus_name, FULL_VOCABULARY_SIZE)
             content = await client.download_model(version)
         try:
             architecture = find_architecture(split_controls(decode_tensors(content))[0])

@@ -15,7 +15,6 @@ from rookfl.client.http.transport import HttpTransport
 from rookfl.protocol.errors import RefusalError
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.devices.connections import PoolFactory
-from rookfl.simulator.devices.delta_sources import TrainingFunctionError
 from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.devices.scheduler import Scheduler
 from rookfl.simulator.model import IncompatibleJobError
@@ -23,6 +22,7 @@ from rookfl.simulator.network.pool import Network
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.text.corpus import Corpus
+from rookfl.simulator.trainers import TrainingFunctionError
 from rookfl.system.process.file_limit import raise_file_limit
 from rookfl.system.process.memory import collect_garbage, retain_freed_memory
 from rookfl.system.proxies import find_proxy

@@ -53,7 +53,13 @@ def test_lstm_beats_word_frequencies_with_default_learning_settings(
 ):
     copy_example("pytorch", tmp_path)
     run_command(sys.executable, "next_word.py", "create", "lstm.safetensors")
-    run_rookfl("job create --model lstm.safetensors --config job.toml")
+    sweep = (
+        "sweep job.toml --model lstm.safetensors --set training.learning_rate=0,0.5 --versions 8"
+    )
+    options = "--train next_word:train_phone --score next_word:score --processes 2"
+    script = Path(sys.executable).with_name("rookfl")
+    run_command(script, *f"{sweep} {options} --output-directory sweep".split())
+    run_rookfl("apply sweep/winner.toml")
     run_rookfl("simulate scenario.toml --job-id lstm --train next_word:train_phone --processes 2")
     run_rookfl("verify lstm")
     run_rookfl("job fetch lstm -o trained")

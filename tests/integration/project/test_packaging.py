@@ -45,6 +45,12 @@ def test_installed_package_runs_the_demo(tmp_path, source):
     assert subprocess.check_output(command, **options).startswith(str(target))
     command = [target / "bin" / "rookfl", "demo", "--rounds=1", "--json"]
     assert json.loads(subprocess.check_output(command, **options))["verified_count"] == 1
+    if source == "wheel":
+        (tmp_path / "job.toml").write_text("cohort_size = 20")
+        command[1:] = "sweep", "job.toml", "--versions=2", "--processes=2", "--json"
+        assert (
+            len(json.loads(subprocess.check_output(command, **options))["runs"][0]["points"]) == 2
+        )
 
 
 IMPORT_ALL_MODULES = """

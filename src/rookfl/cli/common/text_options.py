@@ -1,9 +1,15 @@
-"""The options and the output that the commands for real text share."""
+"""The options and the output that the commands that train or score a model share."""
 
+import contextlib
 import enum
-from typing import Annotated
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Annotated, Any
 
 import typer
+
+from rookfl.cli.common.options import CommandError
 
 
 class ArchitectureName(enum.StrEnum):
@@ -22,6 +28,50 @@ CorpusOption = Annotated[
         help="Real text: the built-in corpus, or a .jsonl or .csv file with user and text.",
     ),
 ]
+TrainOption = Annotated[
+    str | None,
+    typer.Option(
+        "--train",
+        metavar="MODULE:FUNCTION",
+        help="Each phone calls FUNCTION(model, settings, phone). Default: the built-in model.",
+    ),
+]
+ScoreOption = Annotated[
+    str | None,
+    typer.Option(
+        "--score",
+        metavar="MODULE:FUNCTION",
+        help="FUNCTION(model) returns an accuracy, or one per group. "
+        "With --corpus, FUNCTION(model, windows) returns that of one source.",
+    ),
+]
+
+
+@contextlib.contextmanager
+def report_user_errors() -> Iterator[None]:
+    from rookfl.simulator.model import IncompatibleJobError
+    from rookfl.simulator.trainers import TrainingFunctionError
+    from rookfl.tensors import InvalidModelError
+
+    try:
+        yield
+    except (IncompatibleJobError, InvalidModelError, TrainingFunctionError) as error:
+        raise CommandError(str(error)) from error
+
+
+def add_working_directory() -> None:
+    """A console script's path lacks it. Child processes inherit `sys.path`."""
+    sys.path.append(str(Path.cwd()))
+
+
+def import_user_function(name: str | None) -> Callable[..., Any] | None:
+    from rookfl.simulator.trainers import import_function
+
+    if name is None:
+        return None
+    add_working_directory()
+    with report_user_errors():
+        return import_function(name)
 
 
 def print_suggestions(suggestions: dict[str, list[str]]) -> None:

@@ -180,6 +180,7 @@ class Participation:
         self._mark_step("assigned")
         self._record.aggregator = urlsplit(assignment.update_url).netloc
         self._record.budget_seconds = assignment.budget_seconds
+        self._record.is_evaluation = bool(assignment.evaluated_models)
         self._link.deadline = time.monotonic() + assignment.remaining_seconds
         try:
             self._client.check_assignment(assignment)

@@ -42,6 +42,7 @@ class MemberRecord(Struct, tag="member"):
     marks: dict[str, Mark] = {}
     aggregator: str = ""
     budget_seconds: float | None = None
+    is_evaluation: bool = False
 
 
 def create_mark(clock: PhoneClock) -> Mark:

@@ -17,6 +17,8 @@ from rookfl.simulator.text.sources import read_packaged_records
 from rookfl.simulator.text.words import split_words
 
 BUILT_IN_CORPUS = "built-in"
+# No word of a corpus's training users is then unknown.
+FULL_VOCABULARY_SIZE = 2**31
 WINDOW_SIZE = 16
 PADDING, BOUNDARY, UNKNOWN, FIRST_WORD = -1, 0, 1, 2
 

@@ -62,6 +62,10 @@ class Codec:
             self._offset = 0
             self._max_code = np.float32(2 ** (quantization.CODE_BITS[encoding] - 1) - 1)
 
+    def set_generator(self, generator: np.random.Generator) -> None:
+        """Make the next delta's encoding independent of the earlier deltas."""
+        self._generator, self._offset = generator, int(_OFFSET_COUNT * generator.random())
+
     def apply_encoding(self, vector: FloatVector) -> None:
         """Replace the values of the flat `vector` by those that the receiver would decode."""
         if self._uniforms is not None:

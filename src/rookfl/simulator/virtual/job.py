@@ -45,7 +45,7 @@ from rookfl.simulator.population import Behavior, Phone
 from rookfl.simulator.virtual.codecs import Codec, DecodedSample
 from rookfl.simulator.virtual.masking import VirtualMaskedSum
 from rookfl.simulator.virtual.timeline import Timeline, VirtualRound
-from rookfl.tensors import FloatVector, Schema, Tensors
+from rookfl.tensors import FloatVector, Metadata, Schema, Tensors
 
 # The third value is the phone's data, which only the task reads.
 Invitation = tuple[Phone, Behavior, Any]
@@ -95,6 +95,8 @@ class VirtualJob:
     """`latest` is the last publication, and `model` its tensors. Experiments override methods."""
 
     model: Tensors
+    # The indices of a round's counted phones that this process trains.
+    shard = slice(None)
 
     def __init__(
         self,
@@ -103,12 +105,13 @@ class VirtualJob:
         population: InvitationSource,
         task: Task,
         seed: int,
+        metadata: Metadata | None = None,
     ) -> None:
         self.config, self.population, self.task, self.seed = config, population, task, seed
         self._cohort_size = config.cohort_size
         self.last_round: rounds.Round | None = None
         self.timeline = Timeline(seed)
-        self.set_latest(create_initial_version("virtual", config, initial_model))
+        self.set_latest(create_initial_version("virtual", config, initial_model, metadata))
         self.timeline.tensor_lengths = [tensor.size for tensor in self.model.values()]
         record = set_initial_spacing(self.latest.record, self.latest.blobs)
         self._copies = self.create_variants(None, record.copy_spacing or None)
@@ -117,8 +120,15 @@ class VirtualJob:
     def set_latest(self, publication: Publication) -> None:
         self.latest, self._copies = publication, []
         content = publication.blobs[publication.record.model_digest]
-        self.model, self._roles = decode_model(self.config, content)
+        self.model, self.roles = decode_model(self.config, content)
         self.manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
+
+    def export_training_state(self) -> "VirtualJob":
+        """Return a copy that can run only `sum_updates`, once it has a task."""
+        job = VirtualJob.__new__(VirtualJob)
+        for name in "config", "seed", "model", "roles", "manifest", "_copies":
+            setattr(job, name, getattr(self, name))
+        return job
 
     def run_attempts(self, attempt_count: int) -> list[Attempt]:
         return [self.run_attempt(round_id) for round_id in range(1, attempt_count + 1)]
@@ -130,7 +140,7 @@ class VirtualJob:
         strata = [self.get_stratum(phone) for phone, _ in phones]
         round_ = self.timeline.open_round(round_id, config, self.manifest, phones, strata)
         plan, device_classes = self.plan_round(round_.members, round_.budget)
-        plan = add_tensor_rules(plan, config, self.model, self._roles)
+        plan = add_tensor_rules(plan, config, self.model, self.roles)
         columns = invitations, strata, round_.arrival_times, device_classes, round_.work_plans
         close_time, accumulator = self._close_round(round_id, plan, round_, columns)
         seconds, phone_bytes = round_.end_round(close_time)
@@ -165,7 +175,7 @@ class VirtualJob:
     def _close_round(
         self, round_id: int, plan: RoundPlan, round_: VirtualRound, columns: tuple[Any, ...]
     ) -> tuple[float, Accumulator]:
-        """Return the close time and the reports. A rejected update does not fill the quorum."""
+        """Return the close time and the reports. A rejected or declined update fills no quorum."""
         rejected: set[int] = set()
         min_close_time = 0.0
         while True:
@@ -173,7 +183,7 @@ class VirtualJob:
             counted = [index for index, time in round_.arrival_times.items() if time <= close_time]
             selected = [[values[index] for index in counted] for values in columns]
             accumulator = self.sum_updates(round_id, plan, *selected)
-            outliers = {counted[int(key)] for key in accumulator.outliers}
+            outliers = set(counted) - {counted[int(key)] for key in accumulator.entries}
             total_weight = sum_correction_weights(accumulator.entries.values())
             if total_weight < (plan.weight_quorum or 0) and not min_close_time:
                 # Weights are known only after training. A real round may close earlier.
@@ -213,17 +223,18 @@ class VirtualJob:
         """Yield each phone's `LocalUpdate` as an aggregator would decode it."""
         config, schema = self.config, tensors.get_schema(self.model)
         base = tensors.flatten_tensors(self.model).astype(np.float32)
-        find_exact = functools.partial(find_exact_tensors, config, self.model, self._roles)
+        find_exact = functools.partial(find_exact_tensors, config, self.model, self.roles)
         Codec(schema, config.download_encoding, None, find_exact(is_download=True)).apply_encoding(
             base
         )
-        generator = np.random.default_rng([self.seed, self.latest.record.version])
-        skipped_names = *find_exact(is_download=False), *select_tensors(self._roles, "frozen")
+        generator = np.random.default_rng([self.seed, self.manifest.version])
+        skipped_names = *find_exact(is_download=False), *select_tensors(self.roles, "frozen")
         encoding = "float32" if config.secure_aggregation else config.assigned_upload_encoding
         codec = Codec(schema, encoding, generator, skipped_names)
         bases = [base, *(tensors.flatten_tensors(copy).astype(np.float32) for copy in self._copies)]
         indices_by_work = defaultdict(list)
-        for index, ((phone, _, _), plan) in enumerate(zip(invitations, work_plans, strict=True)):
+        for index in range(len(invitations))[self.shard]:
+            phone, plan = invitations[index][0], work_plans[index]
             has_variant = self._copies and phone.can_prefetch
             base_index = 1 + index % len(self._copies) if has_variant else 0
             indices_by_work[base_index, tuple(plan.training_overrides.items())].append(index)
@@ -233,6 +244,7 @@ class VirtualJob:
             model = tensors.split_vector(bases[base_index], schema)
             for update in self.task.train_phones(model, training, selected, round_id):
                 index = indices[update.index]
+                codec.set_generator(np.random.default_rng([self.seed, round_id, 2, index]))
                 square_sum = codec.apply_sampling(update.delta, work_plans[index].row_fraction)
                 yield update._replace(index=index, added_square_sum=square_sum)
 
@@ -273,6 +285,7 @@ class VirtualJob:
             if isinstance(accumulator, VirtualMaskedSum):
                 pseudonym = self.get_pseudonym(index, invitations[index][0])
                 report = strata[index], example_count, metrics, device_classes[index]
+                accumulator.generator = np.random.default_rng([self.seed, round_id, 3, index])
                 accumulator.add_delta(str(index), pseudonym, delta, *report)
                 continue
             dense = wrap_vector(delta)

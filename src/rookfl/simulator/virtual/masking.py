@@ -50,7 +50,7 @@ class VirtualMaskedSum(Accumulator):
         noise_seed: int = 0,
     ) -> None:
         """`parent` is the manifest of `model`."""
-        self._config, self._plan, self._generator = config, plan, generator
+        self._config, self._plan, self.generator = config, plan, generator
         self._noise, account = None, parent.privacy
         if config.privacy and account and account.has_holder_noise:
             budget = create_noise_budget(config.privacy, account)
@@ -80,12 +80,12 @@ class VirtualMaskedSum(Accumulator):
         config, parameters = self._config, self.parameters
         weight = compute_weight(config, self._plan, stratum, example_count, 0.0, device_class)
         slice_index = get_slice_index(pseudonym, parameters.slice_count)
-        update_id = f"{self.report_count:032x}"
+        update_id = key.encode().hex().zfill(32)
         metric_factor = self._metric_factors.get((stratum, device_class), MAX_METRIC_FACTOR)
         spans = self._control_span, self._tensor_spans
         try:
             arguments = self._base_vector, delta, slice_index, weight, metrics or {}
-            update = encode_vector(parameters, *arguments, self._generator, metric_factor, *spans)
+            update = encode_vector(parameters, *arguments, self.generator, metric_factor, *spans)
         except encoding.UnusableUpdateError as error:
             if error.cause is None:
                 return self.add_abort(key)

@@ -1,0 +1,60 @@
+"""A model's accuracy on held-out data, by group."""
+
+import functools
+import math
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from rookfl.simulator.population import Population
+from rookfl.simulator.text.corpus import Corpus
+from rookfl.simulator.text.models import find_architecture
+from rookfl.simulator.trainers import report_errors
+from rookfl.simulator.workloads import SyntheticWorkload
+from rookfl.tensors import Tensors, flatten_tensors
+from rookfl.tensors.control_variates import split_controls
+
+# Returns an accuracy, or one per group. With a corpus, it also gets one source's test windows.
+ScoringFunction = Callable[..., Any]
+
+_WHOLE_GROUP = "all"
+
+
+class Scorer:
+    """Scores with `function`, or else a built-in model on the population's text."""
+
+    def __init__(self, population: Population, function: ScoringFunction | None = None) -> None:
+        self._population, self._function = population, function
+
+    def score_model(self, model: Tensors) -> dict[str, float]:
+        model, corpus = split_controls(model)[0], self._population.corpus
+        if self._function:
+            with report_errors("the scoring function"):
+                return _call_function(self._function, model, corpus)
+        if corpus:
+            architecture, parameters = find_architecture(model), flatten_tensors(model)
+            return {
+                source: 100 * architecture.compute_accuracy(parameters, windows)
+                for source, windows in corpus.held_out_sets["test"].items()
+            }
+        accuracies = self._workload.compute_accuracies(model)
+        return {f"dialect-{index}": value for index, value in enumerate(accuracies)}
+
+    @functools.cached_property
+    def _workload(self) -> SyntheticWorkload:
+        return SyntheticWorkload("small", self._population.scenario)
+
+
+def _call_function(
+    function: ScoringFunction, model: Tensors, corpus: Corpus | None
+) -> dict[str, float]:
+    if corpus:
+        sets = corpus.held_out_sets["test"]
+        result = {source: function(model, windows) for source, windows in sets.items()}
+    else:
+        result = function(model)
+    scores = result if isinstance(result, Mapping) else {_WHOLE_GROUP: result}
+    if not scores:
+        raise ValueError("the result has no group; expected a number, or a number per group")
+    # A diverged model scores NaN, which no comparison would rank last.
+    values = {str(group): float(value) for group, value in scores.items()}
+    return {group: -math.inf if math.isnan(value) else value for group, value in values.items()}

@@ -1,0 +1,120 @@
+"""The phones that a virtual job invites, and their training."""
+
+import functools
+import random
+import sys
+from collections.abc import Iterable, Iterator, Mapping, Sized
+
+import numpy as np
+from msgspec import structs
+
+from rookfl.client.training import compute_delta, create_arguments
+from rookfl.core.config import JobConfig, TrainingSettings
+from rookfl.protocol.device import Assignment, ModelVersion, RetryWindow
+from rookfl.simulator.population import Phone, Population
+from rookfl.simulator.scenario import MAX_EXAMPLE_COUNT
+from rookfl.simulator.scoring import Scorer
+from rookfl.simulator.trainers import Trainer
+from rookfl.simulator.virtual.job import Invitation, LocalUpdate
+from rookfl.tensors import Tensors, flatten_tensors
+
+# A cohort's draw gives up after this many phones per invitation.
+_MAX_DRAW_RATIO = 100
+
+
+class Fleet:
+    """Has one phone per user of `data_by_user`, or else the scenario's population."""
+
+    def __init__(
+        self, population: Population, config: JobConfig, data_by_user: Mapping[str, Sized] | None
+    ) -> None:
+        self._population, self._data_by_user = population, data_by_user
+        self._separation = config.privacy.separation if config.privacy else 1
+        self._last_round_ids: dict[str, int] = {}
+        self._phones = [] if data_by_user is None else list(_assign_users(population, data_by_user))
+        self.size = (
+            population.scenario.population_size if data_by_user is None else len(self._phones)
+        )
+        # The virtual time, which decides the phones' availability.
+        self.seconds = 0.0
+
+    def draw_invitations(self, round_id: int, count: int) -> list[Invitation]:
+        population, invitations = self._population, []
+        generator = random.Random(f"invitations/{population.scenario.seed}/{round_id}")
+        for index in _iterate_distinct(generator, self.size, _MAX_DRAW_RATIO * count):
+            phone = self._phones[index] if self._phones else population.derive_phone(index)
+            last_round_id = self._last_round_ids.get(phone.device_id, -self._separation)
+            is_available = generator.random() < population.get_availability(phone, self.seconds)
+            if is_available and round_id - last_round_id >= self._separation:
+                behavior, data = population.draw_behavior(phone, round_id), None
+                if not behavior.dropout:
+                    data = self._data_by_user[phone.device_id] if self._data_by_user else None
+                    if self._separation > 1:
+                        self._last_round_ids[phone.device_id] = round_id
+                invitations.append((phone, behavior, data))
+                if len(invitations) == count:
+                    break
+        return invitations
+
+
+def _assign_users(population: Population, data_by_user: Mapping[str, Sized]) -> Iterator[Phone]:
+    """Neighboring users get one dialect, so that links and dropout depend on the data's order."""
+    counts = {user: len(data) for user, data in data_by_user.items() if len(data)}
+    phones = sorted(map(population.derive_phone, range(len(counts))), key=lambda item: item.dialect)
+    for phone, (user, count) in zip(phones, counts.items(), strict=True):
+        yield structs.replace(phone, device_id=user, example_count=min(count, MAX_EXAMPLE_COUNT))
+
+
+def _iterate_distinct(generator: random.Random, size: int, max_count: int) -> Iterator[int]:
+    """A lazy Fisher-Yates shuffle of `range(size)`."""
+    moved: dict[int, int] = {}
+    for index in range(min(size, max_count)):
+        other = generator.randrange(index, size)
+        yield moved.get(other, other)
+        moved[other] = moved.get(index, index)
+
+
+class FleetTask:
+    """Converts each result as the SDK does. It is sent to the worker processes."""
+
+    def __init__(self, trainer: Trainer, scorer: Scorer | None, config: JobConfig) -> None:
+        self._trainer, self.scorer = trainer, scorer
+        self.frozen_tensors: tuple[str, ...] = ()
+        self._create_assignment = functools.partial(
+            Assignment,
+            *("", 0, "", ModelVersion(0, "", 0, ""), "", 0.0),
+            retry=RetryWindow(0, 0),
+            metrics=tuple(config.metrics),
+        )
+
+    def train_phones(
+        self,
+        base: Tensors,
+        training: TrainingSettings,
+        invitations: list[Invitation],
+        round_id: int,
+    ) -> Iterable[LocalUpdate]:
+        assignment = self._create_assignment(training=training, frozen_tensors=self.frozen_tensors)
+        frozen = {name: np.zeros_like(base[name]) for name in assignment.frozen_tensors}
+        for index, (phone, behavior, data) in enumerate(invitations):
+            seed = behavior.training_seed
+            seed_global_generators(seed)
+            with self._trainer.report_errors(str(phone.device_id)):
+                model, settings = create_arguments(base, assignment)
+                result = self._trainer.train_phone(model, settings, phone, seed, data)
+                if not (parts := compute_delta(result, base, assignment)):
+                    continue
+            delta, example_count, metrics = parts
+            yield LocalUpdate(index, flatten_tensors(delta | frozen), example_count, metrics)
+
+    def compute_accuracies(self, model: Tensors) -> list[float]:
+        """A worker scores each version while the next round runs."""
+        return []
+
+
+def seed_global_generators(seed: int) -> None:
+    """A function that uses them then gives the same result in any process."""
+    random.seed(seed)
+    np.random.seed(seed % 2**32)
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.manual_seed(seed)

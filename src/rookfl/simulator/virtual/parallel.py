@@ -1,0 +1,80 @@
+"""A virtual job whose phones train in several processes, each of which sums like a shard."""
+
+import functools
+import os
+import pickle
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import cloudpickle
+import loky
+
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.records.manifest import RoundPlan
+from rookfl.simulator.virtual.job import VirtualJob
+from rookfl.tensors import get_schema
+
+# The numerical libraries would start a thread per core in every process.
+_ENVIRONMENT = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+_IDLE_TIMEOUT_SECONDS = 60
+
+
+class Workers:
+    """Processes that each load `shared` once. They outlive the object, for the next run."""
+
+    def __init__(self, shared: object, process_count: int | None) -> None:
+        self.count = process_count or len(os.sched_getaffinity(0))
+        self._directory = tempfile.TemporaryDirectory(prefix="rookfl-")
+        self._shared_path = self.write_file("shared", shared)
+        self._executor = loky.get_reusable_executor(
+            self.count, timeout=_IDLE_TIMEOUT_SECONDS, env=_ENVIRONMENT
+        )
+
+    def write_file(self, name: str, value: object) -> Path:
+        """A pipe would carry the value once for each process."""
+        path = Path(self._directory.name, name)
+        path.write_bytes(cloudpickle.dumps(value))
+        return path
+
+    def submit_call(self, function: Any, *arguments: object) -> Any:
+        """Return the future of `function(shared, *arguments)`."""
+        return self._executor.submit(_call_with_shared, self._shared_path, function, *arguments)
+
+    def close(self, *, is_aborted: bool) -> None:
+        if is_aborted:
+            self._executor.shutdown(kill_workers=True)
+        self._directory.cleanup()
+
+
+@functools.lru_cache(maxsize=1)
+def _load_shared(path: Path) -> object:
+    return pickle.loads(path.read_bytes())
+
+
+def _call_with_shared(path: Path, function: Any, *arguments: object) -> object:
+    return function(_load_shared(path), *arguments)
+
+
+class ParallelJob(VirtualJob):
+    """`workers` share the task. The sums are exact, so their count does not change a result."""
+
+    workers: Workers
+
+    def sum_updates(self, round_id: int, plan: RoundPlan, *columns: Sequence[Any]) -> Accumulator:
+        path = self.workers.write_file(
+            "round", (self.export_training_state(), round_id, plan, columns)
+        )
+        count = min(self.workers.count, len(columns[0]))
+        futures = [self.workers.submit_call(_sum_shard, path, i, count) for i in range(count)]
+        accumulator = self.create_accumulator(round_id, plan, get_schema(self.model))
+        for future in futures:
+            accumulator.add_checkpoint(future.result())
+        return accumulator
+
+
+def _sum_shard(task: Any, path: Path, shard_index: int, shard_count: int) -> bytes:
+    job, round_id, plan, columns = pickle.loads(path.read_bytes())
+    job.task, job.shard = task, slice(shard_index, None, shard_count)
+    return VirtualJob.sum_updates(job, round_id, plan, *columns).encode_checkpoint()

@@ -1,0 +1,181 @@
+"""`simulate_job`, `rookfl sweep` and `rookfl evaluate --score`, with real worker processes."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from rookfl.cli.portfolio_file import read_portfolio
+from rookfl.client import TrainingResult
+from rookfl.simulator.in_process import StalledJobError, simulate_job
+from rookfl.simulator.trainers import TrainingFunctionError
+from rookfl.system.serialization.config_files import ConfigError
+from rookfl.tensors import encode_tensors
+
+ROOKFL = Path(sys.executable).with_name("rookfl")
+MODEL = {"weights": np.zeros((40, 64), np.float32), "base": np.ones(3, np.float32)}
+OPTIMUM = np.random.default_rng(1).normal(0, 0.05, MODEL["weights"].shape)
+JOB = {"cohort_size": 60, "quorum": 20, "max_version": 6, "frozen_tensors": ["base"]}
+DATA_BY_USER = {f"user-{index}": [index] * (1 + index % 9) for index in range(400)}
+
+
+def create_training_function(failing_data=None):
+    """A closure, which no worker process could import."""
+    optimum = OPTIMUM
+
+    def train(model, settings, data):
+        if data[0] == failing_data:
+            raise KeyError("a missing word")
+        noise = np.random.normal(0, 0.01, optimum.shape)
+        model["weights"] += 0.2 * (optimum + noise - model["weights"])
+        # Every tenth user declines.
+        return TrainingResult(model, len(data)) if data[0] % 10 else None
+
+    return train
+
+
+def run_job(job=JOB, seed=1, process_count=2, data_by_user=DATA_BY_USER, **options):
+    optimum = OPTIMUM
+    options.setdefault("score", lambda model: -np.linalg.norm(model["weights"] - optimum))
+    train = create_training_function(options.pop("failing_data", None))
+    return simulate_job(
+        MODEL, train, data_by_user, job, seed=seed, process_count=process_count, **options
+    )
+
+
+def get_bytes(versions):
+    return [encode_tensors(item.model) for item in versions]
+
+
+def test_model_learns_and_only_the_seed_decides_its_bytes():
+    versions = run_job()
+
+    assert [item.version for item in versions] == [1, 2, 3, 4, 5, 6]
+    assert versions[-1].mean_score > versions[0].mean_score > -np.linalg.norm(OPTIMUM)
+    assert np.all(np.diff([item.seconds for item in versions]) > 0)
+    assert all(20 <= item.update_count < 60 for item in versions)
+    assert np.array_equal(versions[-1].model["base"], MODEL["base"])
+    assert get_bytes(run_job(seed=2))[0] != get_bytes(versions)[0]
+    assert get_bytes(run_job(process_count=1)) == get_bytes(versions)
+
+
+def test_private_job_ends_with_its_budget_and_counts_each_user_once():
+    job = {"cohort_size": 60, "quorum": 20, "privacy": {"epsilon": 5, "delta": 1e-6}}
+    job["privacy"]["round_count"] = 3
+    assert len(run_job(job)) == 3
+    job["privacy"]["round_count"] = 30
+    with pytest.raises(StalledJobError, match="the quorum is 20"):
+        run_job(job)
+
+
+def test_secure_job_does_not_depend_on_the_process_count():
+    job = JOB | {"secure_aggregation": {}, "max_version": 2}
+    assert get_bytes(run_job(job)) == get_bytes(run_job(job, process_count=1))
+
+
+def test_error_has_the_traceback_and_the_device():
+    users = dict(list(DATA_BY_USER.items())[:60])
+    with pytest.raises(TrainingFunctionError, match=r"(?s)'user-7'.*in train\n.*a missing word"):
+        run_job(JOB | {"max_version": 20}, data_by_user=users, failing_data=7)
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"cohort_size": 401}, r"cohort_size \(401\) exceeds the 400 users"),
+        ({"max_version": None}, "no max_version"),
+        ({"cohort": 3}, "cohort"),
+    ],
+)
+def test_invalid_job_is_refused(changes, message):
+    with pytest.raises(ConfigError, match=message):
+        run_job(JOB | changes)
+
+
+USER_MODULE = """
+import os, signal, numpy as np
+from pathlib import Path
+from rookfl.client import TrainingResult
+
+def count_words(windows):
+    return np.bincount(windows[windows >= 0].clip(max=7), minlength=8) / (windows >= 0).sum()
+
+def train(model, settings, phone):
+    assert {phone.vocabulary[token] for token in phone.windows.ravel() if token >= 0} >= {"you"}
+    rate = settings["learning_rate"]
+    Path(f"called-{rate}").touch()
+    if rate == 0.5 and (path := Path("interrupted-process")).exists():
+        os.kill(int(path.read_text()), signal.SIGINT)
+    delta = rate * (count_words(phone.windows) - model["shares"])
+    return TrainingResult({"shares": delta}, phone.example_count, is_delta=True)
+
+def score(model, windows):
+    return 1 - np.abs(count_words(windows) - model["shares"]).sum()
+"""
+OPTIONS = "--model My_model.safetensors --train user:train --score user:score --corpus text.csv"
+
+
+@pytest.fixture
+def start_sweep(tmp_path):
+    rows = [f"{user},{'Thank you. See you soon! ' * 10}" for user in range(30)]
+    (tmp_path / "text.csv").write_text("\n".join(["user,text", *rows]))
+    (tmp_path / "user.py").write_text(USER_MODULE)
+    model = encode_tensors({"shares": np.zeros(8, np.float32)})
+    (tmp_path / "My_model.safetensors").write_bytes(model)
+    job = 'cohort_size = 30\nquorum = 8\noptimizer.kind = "average"\ntraining.learning_rate = 1'
+    (tmp_path / "job.toml").write_text(job)
+
+    def start_process(arguments, command="sweep job.toml --processes 2 --versions 8"):
+        words = [ROOKFL, *command.split(), *arguments.split()]
+        pipe = subprocess.PIPE
+        return subprocess.Popen(words, cwd=tmp_path, stdout=pipe, stderr=pipe, text=True)
+
+    return start_process
+
+
+def test_interrupted_sweep_resumes_and_writes_the_winner(start_sweep, tmp_path):
+    arguments = f"{OPTIONS} --set training.learning_rate=0.01,0.5 --output-directory out"
+    process = start_sweep(arguments)
+    (tmp_path / "interrupted-process").write_text(str(process.pid))
+    process.communicate(timeout=200)
+    assert process.returncode in (130, -signal.SIGINT)
+    for name in "interrupted-process", "called-0.01":
+        os.remove(tmp_path / name)  # noqa: PTH107
+
+    output, errors = start_sweep(arguments).communicate(timeout=200)
+    header, first, second = (line.split() for line in output.splitlines()[:3])
+    assert not (tmp_path / "called-0.01").exists(), errors
+    assert header[:3] == ["training.learning_rate", "ACCURACY", "WORST_GROUP"]
+    assert (first[0], second[0], second[-2:]) == ("0.5", "0.01", ["-", "-"])
+    assert float(first[1]) > 0.7 > float(second[1])
+    assert (tmp_path / "out/sweep.png").read_bytes().startswith(b"\x89PNG")
+    job = read_portfolio(tmp_path / "out/winner.toml")["my-model"]
+    assert (job.config.training["learning_rate"], job.config.max_version) == (0.5, None)
+    assert job.model_file.read_bytes() == (tmp_path / "My_model.safetensors").read_bytes()
+    assert tomllib.loads((tmp_path / "job.toml").read_text())["training"]["learning_rate"] == 1
+
+    arguments = "My_model.safetensors --score user:score --corpus text.csv --json"
+    result = json.loads(start_sweep(arguments, "evaluate").communicate(timeout=200)[0])
+    assert result["accuracy"] == pytest.approx(0)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (f"{OPTIONS} --set training.learning_rate=0.1 --set quorum=8,31", "quorum"),
+        (f"{OPTIONS} --set training.learning_rat=0.1,1", "learning_rat is unknown"),
+        (f"{OPTIONS} --set quorum=8,,9", "is not a number"),
+        ("--set training.batch_size=4,0", "batch_size"),
+    ],
+)
+def test_invalid_grid_is_refused_before_any_run(start_sweep, tmp_path, arguments, message):
+    process = start_sweep(arguments)
+    assert message in process.communicate(timeout=200)[1]
+    assert process.returncode in (1, 2)
+    assert not [*tmp_path.glob("called-*"), *tmp_path.glob("sweep-*")]
