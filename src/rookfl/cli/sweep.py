@@ -7,6 +7,7 @@ import itertools
 import math
 import re
 import shutil
+import signal
 import tomllib
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -113,6 +114,8 @@ def run_sweep(
     names = [compute_digest(msgspec.json.encode([inputs, config])) for config in configs]
     directory = output_directory or Path(f"sweep-{compute_digest(''.join(names).encode())[:8]}")
     (runs_directory := directory / "finished-runs").mkdir(parents=True, exist_ok=True)
+    for signal_number in signal.SIGINT, signal.SIGTERM:
+        signal.signal(signal_number, _interrupt_once)
     results = []
     for number, (settings, config, name) in enumerate(zip(grid, configs, names, strict=True), 1):
         if not (path := runs_directory / f"{name}.json").exists():
@@ -150,6 +153,13 @@ def run_sweep(
     _print_results(ranked, target)
     typer.echo(f"Plot: {directory / 'sweep.png'}")
     typer.echo(f"Start the first row's job with: rookfl apply {directory / 'winner.toml'}")
+
+
+def _interrupt_once(*_: object) -> None:
+    """A second interruption would break the workers' shutdown, and the exit would hang."""
+    for signal_number in signal.SIGINT, signal.SIGTERM:
+        signal.signal(signal_number, signal.SIG_IGN)
+    raise KeyboardInterrupt
 
 
 def parse_grid(

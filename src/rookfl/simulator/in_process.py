@@ -179,6 +179,7 @@ class JobRun:
             self._fleet.seconds = job.timeline.now
             attempts.append(job.run_attempt(len(attempts) + 1))
             if attempts[-1].accuracies is not None:
+                self._fleet.record_publication()
                 return
         raise StalledJobError(
             f"{_MAX_ABANDONED_COUNT} attempts at version {job.manifest.version + 1} were "

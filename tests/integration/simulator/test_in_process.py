@@ -1,7 +1,6 @@
 """`simulate_job`, `rookfl sweep` and `rookfl evaluate --score`, with real worker processes."""
 
 import json
-import os
 import signal
 import subprocess
 import sys
@@ -143,10 +142,10 @@ def test_interrupted_sweep_resumes_and_writes_the_winner(start_sweep, tmp_path):
     arguments = f"{OPTIONS} --set training.learning_rate=0.01,0.5 --output-directory out"
     process = start_sweep(arguments)
     (tmp_path / "interrupted-process").write_text(str(process.pid))
-    process.communicate(timeout=200)
+    process.communicate(timeout=100)
     assert process.returncode in (130, -signal.SIGINT)
     for name in "interrupted-process", "called-0.01":
-        os.remove(tmp_path / name)  # noqa: PTH107
+        (tmp_path / name).unlink()
 
     output, errors = start_sweep(arguments).communicate(timeout=200)
     header, first, second = (line.split() for line in output.splitlines()[:3])

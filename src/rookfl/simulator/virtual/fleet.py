@@ -30,7 +30,10 @@ class Fleet:
     ) -> None:
         self._population, self._data_by_user = population, data_by_user
         self._separation = config.privacy.separation if config.privacy else 1
-        self._last_round_ids: dict[str, int] = {}
+        # By device ID: the last version that may have its update.
+        self._last_versions: dict[str, int] = {}
+        self._finisher_ids: list[str] = []
+        self._next_version = 1
         self._phones = [] if data_by_user is None else list(_assign_users(population, data_by_user))
         self.size = (
             population.scenario.population_size if data_by_user is None else len(self._phones)
@@ -40,21 +43,27 @@ class Fleet:
 
     def draw_invitations(self, round_id: int, count: int) -> list[Invitation]:
         population, invitations = self._population, []
+        self._finisher_ids = []
         generator = random.Random(f"invitations/{population.scenario.seed}/{round_id}")
         for index in _iterate_distinct(generator, self.size, _MAX_DRAW_RATIO * count):
             phone = self._phones[index] if self._phones else population.derive_phone(index)
-            last_round_id = self._last_round_ids.get(phone.device_id, -self._separation)
+            last_version = self._last_versions.get(phone.device_id, -self._separation)
             is_available = generator.random() < population.get_availability(phone, self.seconds)
-            if is_available and round_id - last_round_id >= self._separation:
+            if is_available and self._next_version - last_version >= self._separation:
                 behavior, data = population.draw_behavior(phone, round_id), None
                 if not behavior.dropout:
                     data = self._data_by_user[phone.device_id] if self._data_by_user else None
-                    if self._separation > 1:
-                        self._last_round_ids[phone.device_id] = round_id
+                    self._finisher_ids.append(phone.device_id)
                 invitations.append((phone, behavior, data))
                 if len(invitations) == count:
                     break
         return invitations
+
+    def record_publication(self) -> None:
+        """The last cohort's round has published."""
+        if self._separation > 1:
+            self._last_versions |= dict.fromkeys(self._finisher_ids, self._next_version)
+        self._next_version += 1
 
 
 def _assign_users(population: Population, data_by_user: Mapping[str, Sized]) -> Iterator[Phone]:

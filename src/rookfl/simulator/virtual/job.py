@@ -125,7 +125,7 @@ class VirtualJob:
 
     def export_training_state(self) -> "VirtualJob":
         """Return a copy that can run only `sum_updates`, once it has a task."""
-        job = VirtualJob.__new__(VirtualJob)
+        job = object.__new__(type(self))
         for name in "config", "seed", "model", "roles", "manifest", "_copies":
             setattr(job, name, getattr(self, name))
         return job

@@ -10,9 +10,12 @@ from typing import Any
 
 import cloudpickle
 import loky
+from msgspec import structs
 
 from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.devices.selection import compute_pseudonym
 from rookfl.core.records.manifest import RoundPlan
+from rookfl.simulator.population import Phone
 from rookfl.simulator.virtual.job import VirtualJob
 from rookfl.tensors import get_schema
 
@@ -71,7 +74,14 @@ class ParallelJob(VirtualJob):
         accumulator = self.create_accumulator(round_id, plan, get_schema(self.model))
         for future in futures:
             accumulator.add_checkpoint(future.result())
+        for key, entry in accumulator.entries.items():
+            pseudonym = self.get_pseudonym(int(key), columns[0][int(key)][0])
+            accumulator.entries[key] = structs.replace(entry, pseudonym=pseudonym)
         return accumulator
+
+    def get_pseudonym(self, index: int, phone: Phone) -> str:
+        """A private job checks the separation of each device's updates by it."""
+        return compute_pseudonym(b"", 0, str(phone.device_id), has_tag=True).hex()
 
 
 def _sum_shard(task: Any, path: Path, shard_index: int, shard_count: int) -> bytes:
