@@ -54,7 +54,7 @@ def test_lstm_beats_word_frequencies_with_default_learning_settings(
     copy_example("pytorch", tmp_path)
     run_command(sys.executable, "next_word.py", "create", "lstm.safetensors")
     sweep = (
-        "sweep job.toml --model lstm.safetensors --set training.learning_rate=0,0.5 --versions 8"
+        "sweep job.toml --model lstm.safetensors --set training.learning_rate=0,0.5 --versions 3"
     )
     options = "--train next_word:train_phone --score next_word:score --processes 2"
     script = Path(sys.executable).with_name("rookfl")

@@ -74,9 +74,12 @@ class ParallelJob(VirtualJob):
         accumulator = self.create_accumulator(round_id, plan, get_schema(self.model))
         for future in futures:
             accumulator.add_checkpoint(future.result())
-        for key, entry in accumulator.entries.items():
-            pseudonym = self.get_pseudonym(int(key), columns[0][int(key)][0])
-            accumulator.entries[key] = structs.replace(entry, pseudonym=pseudonym)
+        # A checkpoint's keys are its entries' pseudonyms, and the job's keys are indices.
+        entries, accumulator.entries = accumulator.entries, {}
+        for index, (phone, _, _) in enumerate(columns[0]):
+            pseudonym = self.get_pseudonym(index, phone)
+            if entry := entries.get(pseudonym if plan.secure else str(index)):
+                accumulator.entries[str(index)] = structs.replace(entry, pseudonym=pseudonym)
         return accumulator
 
     def get_pseudonym(self, index: int, phone: Phone) -> str:
