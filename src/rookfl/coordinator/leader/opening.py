@@ -190,6 +190,8 @@ class RoundOpener:
         early_plan = await self._take_early_plan(job, round_)
         plan, device_classes, budget = early_plan or await self._plan_round(job, cohort, task)
         budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
+        if budget and not cohort.has_prefetched() and pipeline.get_late_share(job, round_):
+            budget = structs.replace(budget, opens_early=True)
         attempt_keys, holder_policy, base_counts, noise = await protocol.finish_setup(job)
         plan = task.add_slices(job, plan, holder_policy) if holder_policy else plan
         timer.end_step("plan")

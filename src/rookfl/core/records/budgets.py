@@ -64,6 +64,8 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
     work_level: float = 0.0
     # The round is early and has the shortest budget, so its plan has the lower weight limit.
     is_short: bool | msgspec.UnsetType = msgspec.UNSET
+    # The round opens during many members' prefetches, so its arrivals predict no other round's.
+    opens_early: bool | msgspec.UnsetType = msgspec.UNSET
     row_fractions: RowFractions = ALL_ROWS
     # An evaluation stays open for up to this long after `deadline_seconds`, while reports arrive.
     extension_seconds: float = 0.0

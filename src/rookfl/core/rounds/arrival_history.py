@@ -70,7 +70,7 @@ def estimate_overrun(recent: Sequence[RoundArrivals], work_level: float) -> tupl
     """
     rounds = [
         (item.budget, cover_strata(strata, *_get_planned_coverages(work_level)))
-        for item in recent
+        for item in _omit_early_openings(recent)
         if item.budget.base_seconds and (strata := item.list_stratum_seconds(is_planned=True))
     ]
     ratios = [seconds / (budget.base_seconds or math.inf) for budget, seconds in rounds]
@@ -96,7 +96,7 @@ def estimate_unplanned_seconds(recent: Sequence[RoundArrivals], work_level: floa
 def estimate_completion_rates(recent: Sequence[RoundArrivals]) -> CompletionRates:
     """The median leaves out a departure of the fleet, and rounds whose late reports are due."""
     rates = defaultdict(list)
-    for item in recent:
+    for item in _omit_early_openings(recent):
         assigned_counts, update_counts = _count_planned_devices(item.groups)
         for stratum, count in (+assigned_counts).items():
             rates[stratum].append(min(1.0, update_counts[stratum] / count))
@@ -117,6 +117,10 @@ def has_usual_updates(
         for name, count in expected_counts.items()
         if count >= get_min_stratum_size(total)
     )
+
+
+def _omit_early_openings(recent: Sequence[RoundArrivals]) -> list[RoundArrivals]:
+    return [item for item in recent if not item.budget.opens_early]
 
 
 def _get_planned_coverages(work_level: float) -> list[Coverage]:
