@@ -1,6 +1,6 @@
 """Spreads a staged model through a failure domain in parts (journal/round-gap.md).
 
-Each aggregator fetches one part from a coordinator and the others from its peers, so none sends
+Each aggregator fetches its parts from a coordinator and the others from its peers, so none sends
 more than one model's bytes.
 """
 
@@ -19,7 +19,8 @@ from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import compute_digest
 
 _MIN_PART_SIZE = 2**19
-_CACHE_SIZE = 8
+_MAX_PART_COUNT = 16
+_CACHE_SIZE = 32
 _CACHE_TTL_SECONDS = 5
 
 
@@ -38,7 +39,10 @@ class ModelParts:
         aggregators = snapshot.get_active_aggregators(job.job_id).values()
         nodes = [node for node in aggregators if node.failure_domain == domain]
         relays = sorted(nodes, key=lambda node: node.name)[: size // _MIN_PART_SIZE]
-        return relays if len(relays) > 1 and blob_id.version > job.latest.version else []
+        if len(relays) < 2 or blob_id.version <= job.latest.version:
+            return []
+        # Each part has its own connection, whose congestion window starts small after a pause.
+        return relays * max(1, min(_MAX_PART_COUNT, round(size / _MIN_PART_SIZE)) // len(relays))
 
     async def fetch_model(self, blob_id: BlobId, relays: list[Node]) -> bytes:
         parts = [b""] * len(relays)

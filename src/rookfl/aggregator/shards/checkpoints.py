@@ -1,6 +1,7 @@
 """Shard checkpoints in memory, and their replication to other failure domains."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from functools import partial
 
@@ -16,6 +17,7 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_hedged
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.notifications import Signal
 from rookfl.tensors import Buffer
 
 # A second copy of a checkpoint that is merely slow adds to the load that made it slow.
@@ -35,6 +37,9 @@ class CheckpointStore:
         self._checkpoints: dict[tuple[object, ...], PutCheckpoint] = {}
         # The keys of those whose job was absent from the last snapshot.
         self._orphaned_keys: set[tuple[object, ...]] = set()
+        # By digest: the values that reducers have fetched.
+        self._served_counts = Counter[str]()
+        self._slice_served = Signal()
         view.events.listeners.append(self._drop_obsolete)
 
     async def copy_checkpoint(self, parts: list[memoryview]) -> memoryview:
@@ -48,6 +53,16 @@ class CheckpointStore:
         """Return the content, or no bytes if this node has no copy."""
         matches = (item.content for item in self._checkpoints.values() if item.digest == digest)
         return next(matches, b"")
+
+    def record_slice(self, digest: str, value_count: int) -> None:
+        self._served_counts[digest] += value_count
+        self._slice_served.notify()
+
+    async def wait_for_slices(self, digest: str, value_count: int, timeout_seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while self._served_counts[digest] < value_count:
+                    await self._slice_served.wait()
 
     async def fetch_checkpoint(self, head: ShardHead, digest: str) -> Buffer:
         holders = self._view.snapshot.get_holders(head)
@@ -152,6 +167,8 @@ class CheckpointStore:
             for key, item in self._checkpoints.items()
             if key not in deleted_keys and not _is_obsolete(item, snapshot)
         }
+        for digest in [key for key in self._served_counts if not self.get_checkpoint(key)]:
+            del self._served_counts[digest]
 
 
 def _get_hedge_seconds(checkpoint: PutCheckpoint) -> float:

@@ -44,6 +44,7 @@ class SliceReducer:
         content = self._checkpoints.get_checkpoint(request.digest)
         if not content:
             raise UnavailableError(f"{self._view.node.name} has no copy of {request.digest}")
+        self._checkpoints.record_slice(request.digest, request.stop - request.start)
         return slice_checkpoint(content, request.start, request.stop)
 
     async def sum_slices(self, request: SumSlices) -> Buffer:

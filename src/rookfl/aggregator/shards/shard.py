@@ -24,7 +24,7 @@ from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierCause, OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
 from rookfl.core.rounds.blocking import get_retry_seconds
-from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
+from rookfl.core.rounds.commit_schedule import CommitState, count_required_updates, get_commit_delay
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.node.peers.tasks import ClosedShard, PutCheckpoint
@@ -46,6 +46,7 @@ logger = logging.getLogger(__name__)
 # The slices of the last checkpoint get the link first. Its replica is needed only for the seal.
 _MIN_DEFERRED_SIZE = 2**20
 _MAX_DEFERRAL_SECONDS = 0.5
+_SLICE_TIMEOUT_SECONDS = 1.0
 
 Result = TypeVar("Result")
 
@@ -90,6 +91,7 @@ class Shard:
         self._commit_seconds = 0.0
         self._opened_at = 0.0
         self._planned_close_at: float | None = None
+        self._required_update_count = 0.0
         self._work_added = asyncio.Event()
         # By digest.
         self._replications: dict[str | None, asyncio.Task[list[str]]] = {}
@@ -98,6 +100,8 @@ class Shard:
         self._encoded: tuple[int, ShardHead, memoryview] | None = None
         # By digest, until its replication starts: a smaller form of the last checkpoint.
         self._increments: dict[str | None, memoryview | None] = {}
+        # Of the uncommitted checkpoint that the coordinators are adding.
+        self._described_digest: str | None = None
         self._is_draining = False
         self._is_stopped = False
 
@@ -198,6 +202,7 @@ class Shard:
             head, content = await self._encode_checkpoint()
             # At most two commits follow, and a holder keeps a sequence number until it is passed.
             head = structs.replace(head, sequence=self.head.sequence + 2, holders=self.head.holders)
+            self._described_digest = head.digest
             if self._uncommitted and not self._is_stopped:
                 self._start_replication(head, content)
             head = structs.replace(head, holders=[self._view.node.instance])
@@ -249,6 +254,7 @@ class Shard:
         self._value_count = self.context.protocol.value_count
         self._log = UploadLog(head.digest, get_max_log_size(self._value_count))
         self._invited_count = list(self.context.shard_indices.values()).count(head.index)
+        self._required_update_count = self._count_required_updates()
         content = head.digest and await self._checkpoints.fetch_checkpoint(head, head.digest)
 
         def create_accumulator() -> Accumulator:
@@ -262,6 +268,22 @@ class Shard:
         self._accumulator = await asyncio.to_thread(create_accumulator)
         self.is_loaded = True
         self.changed.notify()
+
+    def _count_required_updates(self) -> float:
+        snapshot, plan = self._view.snapshot, self.context.plan
+        job, member_count = snapshot.get_job(self.head.job_id), len(self.context.shard_indices)
+        published = [item for item in job.ended_rounds if item.phase is Phase.PUBLISHED]
+        rate = published[-1].update_count / published[-1].invited_count if published else 0.0
+        domain_counts = Counter[str]()
+        domains = {node.instance: node.failure_domain for node in snapshot.nodes.values()}
+        shard_sizes = Counter(self.context.shard_indices.values())
+        for head in snapshot.shard_heads.get(job.job_id, ()):
+            domain_counts[domains.get(head.owner, "")] += shard_sizes[head.index]
+        # The leader reads a weight quorum and the slices' quorums from committed heads alone.
+        is_committed_only = plan.weight_quorum or plan.secure or not domain_counts
+        share = 1.0 if is_committed_only else max(domain_counts.values()) / member_count
+        count = count_required_updates(job.config.quorum, rate * member_count, share)
+        return count * self._invited_count / member_count
 
     def _lacks_replica(self) -> bool:
         if self.head.digest is None:
@@ -305,6 +327,7 @@ class Shard:
             opened_at=self._opened_at,
             planned_close_at=self._planned_close_at,
             has_committed_quorum=committed_count >= self.context.config.quorum,
+            required_update_count=self._required_update_count,
         )
         return get_commit_delay(state, self._loop.time())
 
@@ -414,6 +437,10 @@ class Shard:
         async def replicate_in_turn() -> list[str]:
             if self._is_draining and len(content) > _MIN_DEFERRED_SIZE:
                 await asyncio.sleep(min(self._commit_seconds / 3, _MAX_DEFERRAL_SECONDS))
+                if self._described_digest == head.digest:
+                    await self._checkpoints.wait_for_slices(
+                        checkpoint.digest, self._value_count, _SLICE_TIMEOUT_SECONDS
+                    )
             return await self._retry_operation(replicate)
 
         if head.digest not in self._replications:

@@ -15,6 +15,7 @@ from rookfl.core.rounds import leases
 from rookfl.core.rounds.arrival_history import (
     CompletionRates,
     estimate_completion_rates,
+    has_usual_updates,
     select_recent_rounds,
 )
 from rookfl.core.rounds.close_rule import (
@@ -48,6 +49,8 @@ class BudgetMonitor:
         self._has_missed_reply = False
         self._next_poll_at = 0.0
         self._usual_rates: CompletionRates | None = None
+        # For the log: the round's last ages without a durable quorum, and without its usual updates.
+        self.quorum_seconds = self.usual_seconds = 0.0
 
     def record_outage(self) -> None:
         """Call while etcd is unreachable, because aggregators may then refuse uploads."""
@@ -114,6 +117,12 @@ class BudgetMonitor:
             progress = Progress(job.config.quorum, total_weight=total_weight)
         arrivals = self._collector.get_round(active.round_id)
         groups, rates = arrivals.groups if arrivals else [], self._get_usual_rates(job, active)
+        if update_count < job.config.quorum or progress.total_weight < (
+            active.budget.weight_quorum or 0
+        ):
+            self.quorum_seconds = age_seconds
+        if not has_usual_updates(groups, rates, active.budget.work_level):
+            self.usual_seconds = age_seconds
         return is_close_due(*state, progress, groups, age_seconds, disturbance, rates)
 
     def _are_leases_known(
@@ -140,7 +149,7 @@ class BudgetMonitor:
         epochs = [head.epoch for head in heads]
         if active.round_id != self._round_id:
             self._round_id, self._has_missed_reply = active.round_id, False
-            self._usual_rates = None
+            self._usual_rates, self.quorum_seconds, self.usual_seconds = None, 0.0, 0.0
             self._epochs, self._disturbance, self._disturbed_since = epochs, None, None
         is_disturbed = epochs != self._epochs or active.opened_at < (self._outage_at or 0.0)
         self._epochs, self._outage_at = epochs, None

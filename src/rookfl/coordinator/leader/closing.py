@@ -71,14 +71,13 @@ class RoundCloser:
             await self._writer.fail_round(snapshot, job, active, format_attempt_loss(holder_error))
         elif is_due:
             await self._advance_round(snapshot, job.job_id, active, Phase.DRAINING)
+            budget, monitor = active.budget or RoundBudget(), self.budget_monitor
             logger.info(
-                "job %s: round %d close seconds: planned=%.3f age=%.3f commit=%.3f",
-                *(
-                    job.job_id,
-                    active.round_id,
-                    (active.budget or RoundBudget()).planned_close_seconds,
-                ),
-                *(now - active.opened_at, self._view.clock.get_time() - now),
+                "job %s: round %d close seconds: budget=%.3f quorum=%.3f usual=%.3f planned=%.3f "
+                "age=%.3f commit=%.3f",
+                *(job.job_id, active.round_id, budget.min_close_seconds, monitor.quorum_seconds),
+                *(monitor.usual_seconds, budget.planned_close_seconds, now - active.opened_at),
+                self._view.clock.get_time() - now,
             )
         else:
             await self._reassign_shards(snapshot, job, heads)

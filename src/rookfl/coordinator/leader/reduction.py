@@ -6,6 +6,7 @@ shard. If that fails or is slow, the leader fetches the checkpoints. Both ways g
 
 import asyncio
 import logging
+import math
 from collections.abc import Sequence
 from functools import partial
 
@@ -108,11 +109,11 @@ class ShardReducer:
             )
 
         async def fetch_slice(start: int) -> None:
-            reducer = reducers[start // _SLICE_LENGTH % len(reducers)]
+            reducer = reducers[start // length % len(reducers)]
             sources = {
                 key: choose_holder(nodes, reducer).instance for key, nodes in holders.items()
             }
-            target = accumulator.total[start : start + _SLICE_LENGTH]
+            target = accumulator.total[start : start + length]
             request = SumSlices(sources, start, start + target.size)
             async with fetch_slots:
                 content = await self._transport.call(reducer.peer_url, request)
@@ -133,7 +134,10 @@ class ShardReducer:
 
         if not (reducers and all(holders.values())):
             raise UnavailableError("no aggregator is ready, or a checkpoint has no holder")
-        starts = range(0, parameter_count, _SLICE_LENGTH)
+        # Every reducer gets equally many slices.
+        count = len(reducers) * math.ceil(parameter_count / (len(reducers) * _SLICE_LENGTH))
+        length = math.ceil(parameter_count / count)
+        starts = range(0, parameter_count, length)
         fetches = [partial(fetch_all_reports), *(partial(fetch_slice, start) for start in starts)]
         await call_all(lambda fetch: fetch(), fetches)
         # A slice has no committed digest, but the reports have, and they determine the checksum.

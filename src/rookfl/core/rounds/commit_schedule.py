@@ -14,11 +14,16 @@ _MAX_PAUSE_SECONDS = 0.5
 # While checkpoints exceed this share of the upload bytes, the interval and the pause are longer.
 _MAX_TRAFFIC_SHARE = 0.1
 _BACKOFF_FACTOR = 4
-# The commit that lets a round close starts this much earlier: the larger of a fraction of the
-# round and a multiple of the last commit's duration (journal/increments.md).
-_LEAD_FRACTION, _LEAD_FACTOR = 0.15, 1.3
+# A round closes with about this share of its usual updates.
+_CLOSING_SHARE = 0.93
+# No periodic commit starts in this last part of a budget, where it would delay the one that lets
+# the round close (journal/round-costs.md).
+_RESERVED_FRACTION = 0.4
 # If the round stays open, the next commits follow after this fraction of it.
-_OVERTIME_FRACTION = 1 / 14
+_OVERTIME_FRACTION = 1 / 10
+# Under a budget, periodic commits only bound a receipt's delay, and every node applies each one.
+_PLANNED_SECONDS_PER_MEMBER = 0.003
+_MAX_PLANNED_INTERVAL_SECONDS = 1.5
 # A checkpoint lists every update, so a small model's frequent commits would have a quadratic cost.
 _SPACING_SECONDS_PER_UPDATE = 0.0005
 _MAX_SPACING_SECONDS = 0.25
@@ -48,6 +53,17 @@ class CommitState(Struct, frozen=True, kw_only=True):
     # None unless the round has a time budget.
     planned_close_at: float | None = None
     has_committed_quorum: bool = False
+    # The shard's part of `count_required_updates`.
+    required_update_count: float = 0.0
+
+
+def count_required_updates(quorum: int, usual_count: float, domain_share: float) -> float:
+    """Return the committed updates with which a round keeps its quorum through a domain's loss.
+
+    `domain_share` is the largest failure domain's share of the members.
+    """
+    count = max(quorum, _CLOSING_SHARE * usual_count)
+    return max(0.0, count - (count - quorum) / domain_share)
 
 
 def get_commit_delay(state: CommitState, now: float) -> float | None:
@@ -78,13 +94,14 @@ def get_commit_delay(state: CommitState, now: float) -> float | None:
 
 def _fit_to_close(state: CommitState, close_at: float, due_at: float) -> float:
     """A round closes only once the loss of one failure domain would leave it a quorum."""
+    seconds = _PLANNED_SECONDS_PER_MEMBER * (state.update_count + state.unreported_count)
+    due_at = max(due_at, state.batch_started_at + min(seconds, _MAX_PLANNED_INTERVAL_SECONDS))
     if state.has_committed_quorum:
         return due_at
-    round_seconds = close_at - state.opened_at
-    lead_at = close_at - max(_LEAD_FRACTION * round_seconds, _LEAD_FACTOR * state.commit_seconds)
-    if state.last_commit_at >= lead_at:
-        overtime_at = max(close_at, state.batch_started_at)
-        return min(due_at, overtime_at + _OVERTIME_FRACTION * (overtime_at - state.opened_at))
-    # A commit shortly before that one would save the devices little time.
-    interval = max(due_at - state.batch_started_at, 2 * state.commit_seconds)
-    return due_at if due_at < lead_at - interval / 2 else lead_at
+    if state.committed_update_count < state.required_update_count <= state.update_count:
+        return state.batch_started_at
+    if due_at < close_at - _RESERVED_FRACTION * (close_at - state.opened_at):
+        return due_at
+    overtime_at = max(close_at, state.last_commit_at + state.commit_seconds)
+    overtime_at += _OVERTIME_FRACTION * (overtime_at - state.opened_at)
+    return min(overtime_at, state.batch_started_at + _MAX_COMMIT_INTERVAL_SECONDS)

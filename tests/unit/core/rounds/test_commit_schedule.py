@@ -3,7 +3,7 @@
 import pytest
 from msgspec import structs
 
-from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
+from rookfl.core.rounds.commit_schedule import CommitState, count_required_updates, get_commit_delay
 
 STATE = CommitState(
     replica_count=1,
@@ -21,6 +21,7 @@ STATE = CommitState(
     last_transfer_at=10,
     last_commit_at=10,
 )
+COMMITTED = {"committed_update_count": 200}
 
 
 @pytest.mark.parametrize(
@@ -45,13 +46,15 @@ def test_commit_delay(changes, expected_seconds):
     ("changes", "due_at"),
     [
         ({"batch_started_at": 101}, 103),
-        # One commit starts 1.3 durations or 15% before the close, and none just before that one.
-        ({"batch_started_at": 105.5}, 105.7),
-        ({"batch_started_at": 105.5, "commit_seconds": 0}, 105.95),
-        ({"batch_started_at": 103}, 105.7),
+        # A small model's commits are spaced by the shard's size.
+        ({"batch_started_at": 101, "checkpoint_size": 1000}, 102.5),
+        # The commit that lets the round close waits for its updates, and none starts just before.
+        ({"batch_started_at": 103, "update_count": 199}, 107),
+        ({"batch_started_at": 103, "update_count": 200}, 103),
         ({"batch_started_at": 103, "has_committed_quorum": True}, 105),
-        # If the round does not close then, the next follows after a fourteenth of the round.
-        ({"batch_started_at": 106, "last_commit_at": 106}, 107.5),
+        # If the round does not close, the next commit follows after a tenth of its age.
+        ({"batch_started_at": 105}, 107.7),
+        ({"batch_started_at": 107, "last_commit_at": 107, "update_count": 201} | COMMITTED, 108.8),
     ],
 )
 def test_commits_fit_a_planned_close(changes, due_at):
@@ -59,7 +62,16 @@ def test_commits_fit_a_planned_close(changes, due_at):
         **structs.asdict(STATE)
         | {"checkpoint_size": 2**24, "transfer_count": 1, "last_commit_at": 100}
         | {"commit_seconds": 1, "opened_at": 100, "planned_close_at": 107}
+        | {"required_update_count": 200}
         | changes
     )
     now = state.batch_started_at
     assert now + get_commit_delay(state, now) == pytest.approx(due_at)
+
+
+@pytest.mark.parametrize("domain_share", [1 / 3, 1 / 2, 1])
+def test_required_updates_leave_the_quorum_without_a_domain(domain_share):
+    closing_count = 0.93 * 3600
+    uncommitted_count = closing_count - count_required_updates(3000, 3600, domain_share)
+    assert closing_count - domain_share * uncommitted_count == pytest.approx(3000)
+    assert count_required_updates(3000, 0, domain_share) == 3000

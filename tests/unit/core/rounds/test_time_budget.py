@@ -112,6 +112,15 @@ def test_round_stays_open_while_all_devices_are_behind_their_plans():
     assert last.budget_seconds > 1.1 * first.budget_seconds
 
 
+@pytest.mark.parametrize("opens_early", [False, True])
+def test_rounds_that_opened_during_their_prefetches_lengthen_no_other_round(opens_early):
+    members = create_members("en/3", 100, 1e6)
+    first = choose_budget(CONFIG, members, 0.0, [], 10**6, 10**6)
+    group = GroupArrivals(TimingClass.EARLY, "en/3", 100, [2 * first.seconds] * 100)
+    late = RoundArrivals(1, 0.0, structs.replace(first, opens_early=opens_early), groups=[group])
+    assert (choose_budget(CONFIG, members, 0.0, [late] * 2, 10**6, 10**6) == first) == opens_early
+
+
 @pytest.mark.parametrize("work_level", [1 / 16, 0.5, 1.0])
 def test_row_fractions_rise_to_1_and_the_least_one_always_fits_the_budget(work_level):
     members, config, size = create_members("sw/0", 100, 1e5), JobConfig(), 10**6
