@@ -61,7 +61,10 @@ def test_staged_model_is_fetched_whole_only_if_a_part_fails(monkeypatch, fault):
             content = await host.service.models.load_published_model(job.job_id, digest)
             assert compute_digest(content) == digest
         blob_id = BlobId(job.job_id, 3, digest)
-        assert GetModelPart(blob_id, 0, 16) in requests
+        parts = [r for r in requests if isinstance(r, GetModelPart) and r.blob_id == blob_id]
+        # Each of the two relays has several parts.
+        assert parts[0].part_count > 2
+        assert {part.index for part in parts} == set(range(parts[0].part_count))
         assert (GetBlob(blob_id) in requests) == bool(fault)
 
     monkeypatch.setattr(Connection, "call", change_reply)

@@ -51,8 +51,9 @@ _MAX_REPORT_INCREASE = 1.25
 _MAX_LEVEL_STEP = 0.125
 # Below this share of a round's devices, those without a plan do not delay the close.
 MIN_UNPLANNED_SHARE = 0.0025
-# The slowest devices' samples dominate the mean's variance, so larger ones would only cost bytes.
-_MAX_ROW_FRACTION_RATIO = 8
+# The slowest devices' samples dominate the mean's variance, so larger ones would only cost bytes
+# (journal/round-costs.md).
+_MAX_ROW_FRACTION_RATIO = 3
 # In a private job, the median device has this part of `deadline_seconds` for its training.
 _PRIVATE_TRAINING_FRACTION = 0.05
 

@@ -126,7 +126,7 @@ def test_row_fractions_rise_to_1_and_the_least_one_always_fits_the_budget(work_l
     members, config, size = create_members("sw/0", 100, 1e5), JobConfig(), 10**6
     shortest = choose_budget(config, members, 0.0, [], 0, size)
     budget = choose_budget(config, members, work_level, [RoundArrivals(1, 0.0, shortest)], 0, size)
-    assert shortest.row_fractions == (1 / 16, 1 / 2)
+    assert shortest.row_fractions == (1 / 16, 3 / 16)
     assert budget.row_fractions[0] == pytest.approx(16 ** (work_level - 1), abs=1e-4)
     assert budget.row_fractions[0] * size / 1e5 < 0.78 * budget.seconds
 
