@@ -26,11 +26,8 @@ _MIN_DEVIATION_FRACTION = 0.25
 _SMALL_TENSOR_FRACTION = 1 / 8
 # If int8 cannot hold a block on a grid this much coarser than asked for, it has no variants.
 _MAX_SPACING_EXCESS = 1.5
-# The unit of a random version 0's copies, as a fraction of a block's RMS.
-_INITIAL_COPY_FRACTION = 0.25
-# That of its previews is the expected first step: this fraction, and at most this RMS.
-_FIRST_STEP_FRACTION = 0.15
-_MAX_FIRST_STEP = 0.004
+# The unit of a random version 0's grids, as a fraction of a block's RMS. The first step is larger.
+_INITIAL_STEP_FRACTION = 0.25
 # A scale keeps 3 bits of its mantissa, so that it compresses too.
 _SCALE_MASK = 2**20 - 1
 _MAX_FLOAT = float(np.finfo(np.float32).max)
@@ -95,12 +92,8 @@ class ModelStep:
         return blocks
 
     def _compute_spacings(self, name: str, grid: Grid) -> Deviations:
-        deviations = self._deviations[name]
-        if not self._is_initial:
-            return grid.spacing * deviations
-        if grid.variant != NO_VARIANT:
-            return grid.spacing * _INITIAL_COPY_FRACTION * deviations
-        return grid.spacing * np.minimum(_FIRST_STEP_FRACTION * deviations, _MAX_FIRST_STEP)
+        fraction = _INITIAL_STEP_FRACTION if self._is_initial else 1.0
+        return grid.spacing * fraction * self._deviations[name]
 
 
 def compile_copy_kernels() -> None:

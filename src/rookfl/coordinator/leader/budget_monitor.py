@@ -49,7 +49,7 @@ class BudgetMonitor:
         self._has_missed_reply = False
         self._next_poll_at = 0.0
         self._usual_rates: CompletionRates | None = None
-        # For the log: the round's last ages without a durable quorum, and without its usual updates.
+        # For the log: the last ages without a durable quorum, and without its usual updates.
         self.quorum_seconds = self.usual_seconds = 0.0
 
     def record_outage(self) -> None:

@@ -15,7 +15,7 @@ _PLAIN_BITS = 8.25
 _FAR_PREVIEW_BITS = 3.1
 _CATCH_UP_BITS = 2.3
 # What the first cohorts prefetch of version 0, by whether its copies are coarse.
-_FIRST_PREFETCH_BITS = {False: (7.3, 7.3, 7.3), True: (2.5, 3.8, 2.1)}
+_FIRST_PREFETCH_BITS = {False: (7.3, 7.3, 7.3), True: (2.5, 2.8, 1.3)}
 
 
 class VirtualDownloads:

@@ -76,7 +76,7 @@ def test_copies_of_version_0_are_small_and_their_errors_cancel():
     grids = [Grid(INITIAL_SPACING, variant=index) for index in range(VARIANT_COUNT)]
     files = [step.encode_copy(grid) for grid in (*grids, NEAR_PREVIEW, FAR_PREVIEW)]
     bits = [8 * len(encode_difference(file)) / model["weight"].size for file in files]
-    assert bits == pytest.approx([2.5] * VARIANT_COUNT + [3.5, 1.9], abs=0.25)
+    assert bits == pytest.approx([2.5] * VARIANT_COUNT + [2.8, 1.3], abs=0.25)
     copies = [decode_quantized(file) for file in files[:VARIANT_COUNT]]
     mean = np.mean([copy["weight"] for copy in copies], axis=0)
     assert (mean - model["weight"]).std() < 0.08 * model["weight"].std()
