@@ -52,6 +52,8 @@ _FAST_POLL_SECONDS = 0.05
 _DRAIN_POLL_SECONDS = 0.015
 # The leader notices that an invited round is due within this fraction of the round's age.
 _POLL_FRACTION = 0.1
+# The same for a selection, each of whose polls returns every candidate.
+_SELECTION_POLL_FRACTION = 0.03
 # In multiples of node_timeout_seconds: how long invited devices wait for a blocked job.
 _BLOCKED_TIMEOUT_FACTOR = 30
 # With this many invited rounds, the next one has had time to report, and no selection is urgent.
@@ -141,11 +143,10 @@ class JobDriver:
             age_seconds = self._view.clock.get_time() - job.invited_rounds[0].phase_started_at
             return min(max(_DRAIN_POLL_SECONDS, _POLL_FRACTION * age_seconds), _FAST_POLL_SECONDS)
         if active is None:
-            return (
-                _FAST_POLL_SECONDS
-                if self._collector.expects_candidates(snapshot, job)
-                else math.inf
-            )
+            if not (job.selecting_round and self._collector.expects_candidates(snapshot, job)):
+                return math.inf
+            age_seconds = self._view.clock.get_time() - job.selecting_round.phase_started_at
+            return max(_FAST_POLL_SECONDS, _SELECTION_POLL_FRACTION * age_seconds)
         if active.phase is Phase.OPEN:
             return self._closer.budget_monitor.get_poll_seconds(active)
         return _DRAIN_POLL_SECONDS if active.phase is Phase.DRAINING else _FAST_POLL_SECONDS

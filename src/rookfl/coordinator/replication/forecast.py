@@ -19,6 +19,8 @@ class DiskForecaster:
         self._view = view
         self._store = store
         self._usages: dict[str, JobUsage] = {}
+        # The inputs and the result of the last search over all jobs, which every status includes.
+        self._estimate: tuple[object, int | None] = None, None
         view.events.job_listeners.append(self._discard_usage)
 
     async def forecast_jobs(self, jobs: Iterable[Job]) -> list[DiskForecast]:
@@ -41,9 +43,10 @@ class DiskForecaster:
         if (available_bytes := self._get_available_bytes()) is None:
             return None
         jobs = [job for job in self._view.snapshot.jobs.values() if job.is_running]
-        return forecast.estimate_seconds_until_full(
-            await self._measure_usages(jobs), available_bytes
-        )
+        inputs = await self._measure_usages(jobs), available_bytes
+        if inputs != self._estimate[0]:
+            self._estimate = inputs, forecast.estimate_seconds_until_full(*inputs)
+        return self._estimate[1]
 
     def _get_available_bytes(self) -> int | None:
         sizes = self._view.snapshot.get_available_disk_bytes().values()

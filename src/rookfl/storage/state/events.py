@@ -26,7 +26,8 @@ class SnapshotEvents:
         self.job_listeners: list[JobListener] = []
         self.disconnection_listeners: list[Callable[[], None]] = []
 
-    def publish_snapshot(self, previous: Snapshot, snapshot: Snapshot) -> None:
+    def publish_snapshot(self, previous: Snapshot, snapshot: Snapshot, is_foreign: bool) -> None:
+        """`is_foreign` skips `listeners`: only jobs without work for this node have changed."""
         for job_id in snapshot.changed_job_ids:
             before, after = previous.jobs.get(job_id), snapshot.jobs.get(job_id)
             if before and after and before.salt != after.salt:
@@ -35,7 +36,7 @@ class SnapshotEvents:
                 before = None
             if before is not after:
                 self._publish_job(job_id, before, after)
-        for listener in list(self.listeners):
+        for listener in [] if is_foreign else list(self.listeners):
             with isolate_errors("a snapshot listener"):
                 listener(snapshot)
         self.changed.notify()

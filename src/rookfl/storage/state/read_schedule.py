@@ -6,7 +6,8 @@ import math
 _MIN_DEVICE_INTERVAL_SECONDS = 0.05
 # Deferrable reads get one transaction per `max_interval_seconds`, after a burst of this many.
 _DEFERRABLE_BURST_COUNT = 8
-# The interval between ordinary reads, as a multiple of the time that etcd's load adds to one.
+# The interval between ordinary reads, as a multiple of the time that etcd's load adds to one,
+# for each caller that shares it.
 _CONGESTION_FACTOR = 4
 _SMOOTHING_WEIGHT = 0.25
 # Per read, so that a lasting rise of the round trip does not count as congestion.
@@ -25,10 +26,14 @@ class ReadSchedule:
         self._min_interval_seconds = _MIN_DEVICE_INTERVAL_SECONDS * serves_devices
         self._max_interval_seconds = max_interval_seconds
         self._baseline_seconds, self._excess_seconds = math.inf, 0.0
+        self._mean_caller_count = 1.0
         # The time at which the deferrable reads so far will have regained their whole burst.
         self._burst_refilled_at = 0.0
 
-    def observe_duration(self, seconds: float) -> None:
+    def observe_duration(self, seconds: float, caller_count: int = 1) -> None:
+        self._mean_caller_count += _SMOOTHING_WEIGHT * (
+            max(1, caller_count) - self._mean_caller_count
+        )
         self._baseline_seconds = min(_BASELINE_GROWTH_FACTOR * self._baseline_seconds, seconds)
         excess_seconds = min(seconds - self._baseline_seconds, self._max_interval_seconds)
         self._excess_seconds += _SMOOTHING_WEIGHT * (excess_seconds - self._excess_seconds)
@@ -40,7 +45,8 @@ class ReadSchedule:
             self._max_interval_seconds,
         )
         if urgency is Urgency.ORDINARY:
-            interval_seconds = min(_CONGESTION_FACTOR * self._excess_seconds, max_seconds)
+            factor = _CONGESTION_FACTOR * self._mean_caller_count
+            interval_seconds = min(factor * self._excess_seconds, max_seconds)
             return max(due_at, last_started_at + interval_seconds)
         if urgency is Urgency.DEFERRABLE:
             burst_seconds = _DEFERRABLE_BURST_COUNT * max_seconds

@@ -153,6 +153,14 @@ class Snapshot:
         has_all = aggregators is self.live_aggregators and node.role == "aggregator"
         return has_all or node.instance in aggregators
 
+    def has_work(self, job_id: str, node: Node) -> bool:
+        """Return whether `node` may be assigned to the job, or has a shard or a replica."""
+        if (job := self.jobs.get(job_id)) is None or node.role != "aggregator":
+            return False
+        heads = self.shard_heads.get(job_id, ())
+        is_holder = any(node.instance in (head.owner, *head.holders) for head in heads)
+        return is_holder or not job.aggregator_names or node.name in job.aggregator_names
+
     @cached_property
     def live_check_in_nodes(self) -> Mapping[str, Node]:
         """The aggregators and selectors. Each answers the rejected check-ins of every job."""

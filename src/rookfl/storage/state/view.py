@@ -84,6 +84,8 @@ class ClusterView:
         self._read_timer: asyncio.TimerHandle | None = None
         self._read_due_at = 0.0
         self._read_schedule = ReadSchedule(node.role != "coordinator", self.poll_seconds)
+        # The calls of `read` since the last transaction started.
+        self._caller_count = 0
         self._started_count = 0
         self._started_at = 0.0
         self._snapshot_number = 0
@@ -156,6 +158,7 @@ class ClusterView:
 
     async def read(self) -> Snapshot:
         """Return a snapshot from a transaction that starts after this call. Callers share it."""
+        self._caller_count += 1
         return await self._wait_for_read(self._started_count, Urgency.ORDINARY)
 
     @property
@@ -248,6 +251,7 @@ class ClusterView:
 
     async def _run_read(self) -> None:
         self._started_count += 1
+        caller_count, self._caller_count = self._caller_count, 0
         self._started_at = now = asyncio.get_running_loop().time()
         if self._read_timer is not None:
             self._read_timer.cancel()
@@ -258,7 +262,7 @@ class ClusterView:
         names = self._heartbeats.select_names(self.snapshot, now)
         snapshot, _ = await self._run_transaction(Transaction((), expected, puts), names)
         self._snapshot_number = self._started_count
-        self._read_schedule.observe_duration(asyncio.get_running_loop().time() - now)
+        self._read_schedule.observe_duration(asyncio.get_running_loop().time() - now, caller_count)
         self._publish_snapshot(snapshot)
 
     async def _run_transaction(
@@ -315,14 +319,19 @@ class ClusterView:
         return {key: encode_record(record) for key, record in puts.items()}
 
     def _adopt_events(self, changes: Changes) -> None:
-        self._publish_snapshot(self._update_snapshot(changes))
+        previous, snapshot = self.snapshot, self._update_snapshot(changes)
+        is_foreign = snapshot.leader == previous.leader and not any(
+            previous.has_work(job_id, self.node) or snapshot.has_work(job_id, self.node)
+            for job_id in snapshot.changed_job_ids
+        )
+        self._publish_snapshot(snapshot, is_foreign and self.node.role != "coordinator")
 
     def _update_snapshot(self, changes: Changes) -> Snapshot:
         values = self.snapshot.values
         changes = {key: value for key, value in changes.items() if value != values.get(key)}
         return update_snapshot(self.snapshot, changes)
 
-    def _publish_snapshot(self, snapshot: Snapshot) -> None:
+    def _publish_snapshot(self, snapshot: Snapshot, is_foreign: bool = False) -> None:
         previous = self.snapshot
         for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
             logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
@@ -331,7 +340,7 @@ class ClusterView:
             n.instance: n for n in snapshot.nodes.values() if n.instance in live_instances
         }
         self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
-        self.events.publish_snapshot(previous, self.snapshot)
+        self.events.publish_snapshot(previous, self.snapshot, is_foreign)
 
 
 def _encode_puts(puts: Mapping[str, object]) -> dict[str, bytes]:
