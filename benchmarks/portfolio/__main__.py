@@ -11,12 +11,12 @@ alone. The last line is JSON:
   after the region with the most leaders is cut off.
 
 A field is null if a job published nothing for `--timeout-seconds`. It needs /dev/net/tun.
+`hosts` runs the whole portfolio on separate machines.
 """
 
 import asyncio
 import json
 import math
-import statistics
 import tempfile
 import time
 from pathlib import Path
@@ -30,62 +30,27 @@ from benchmarks.command_line import (
     JobOption,
     ScenarioOption,
     StoredStateOption,
-    parse_settings,
     report_summary,
 )
-from benchmarks.portfolio.languages import WARMUP_COUNT, Language, run_languages, wait_for_versions
+from benchmarks.portfolio import languages as jobs
 from benchmarks.portfolio.regions import RegionalCluster
 from benchmarks.portfolio.verification import verify_languages
 from rookfl.client.http.transport import HttpTransport
-from rookfl.core.config import JobConfig
 from rookfl.simulator.model import Preset, create_model
-from rookfl.simulator.scenario import Scenario
 from rookfl.tensors import encode_tensors
 from testkit.clusters import create_operator
 from testkit.load.load_meter import LoadMeter
 from testkit.load.server_meter import ServerMeter
 from testkit.network import enter_private_namespaces
 
-# 2 million available phones for 39,000 invited.
-_AVAILABLE_PER_INVITED = 50
-# The round in progress at the loss, and those whose cohorts were already invited.
-_RECOVERY_VERSION_COUNT = 3
-
-
-def parse_cohorts(text):
-    """`2x600,1x50` is [600, 600, 50]."""
-    try:
-        pairs = [tuple(map(int, item.split("x"))) for item in text.split(",")]
-        sizes = [size for count, size in pairs for _ in range(count)]
-    except ValueError:
-        sizes = []
-    if not sizes or min(sizes) < 2:
-        raise typer.BadParameter(
-            f"--cohorts is {text!r}; expected COUNTxSIZE, such as 3x2000,6x667"
-        )
-    return sizes
-
 
 async def measure_region_loss(cluster, languages, round_count, timeout_seconds):
     region = cluster.find_leading_region([language.leader for language in languages])
     led_count = sum(cluster.regions[language.leader] == region for language in languages)
-    earlier = [language.list_round_seconds() for language in languages]
-    abandoned_count = sum(language.abandoned_count for language in languages)
     cluster.set_region_connected(region, False)
-    versions = [len(item.publication_times) + _RECOVERY_VERSION_COUNT for item in languages]
-    has_recovered = await wait_for_versions(languages, versions, timeout_seconds)
+    summary = await jobs.measure_recovery(languages, round_count, timeout_seconds)
     cluster.set_region_connected(region, True)
-    delays = (
-        max(language.list_round_seconds()[len(seconds) :][:_RECOVERY_VERSION_COUNT])
-        - statistics.median(seconds[-round_count:])
-        for language, seconds in zip(languages, earlier, strict=True)
-    )
-    return {
-        "lost_leader_count": led_count,
-        "region_loss_delay_seconds": round(max(delays), 1) if has_recovered else None,
-        "region_loss_abandoned_count": sum(item.abandoned_count for item in languages)
-        - abandoned_count,
-    }
+    return {"lost_leader_count": led_count} | summary
 
 
 def compare_rounds(references, languages, round_count):
@@ -103,10 +68,10 @@ def compare_rounds(references, languages, round_count):
     return {"round_seconds": rows, "round_ratio": ratio}
 
 
-def read_totals(meter, cluster, languages):
+def read_totals(meter, cluster, languages, simulations):
     """Return the time, the number of versions, and the CPU seconds by role."""
     process_ids = {
-        "simulator": [i for item in languages for i in item.simulation.get_process_ids()],
+        "simulator": [i for item in simulations for i in item.get_process_ids()],
         "delay_line": [cluster.delay_process_id],
     }
     cpu_seconds = meter.get_cpu_seconds_by_role() | {
@@ -122,24 +87,32 @@ def summarize_costs(start, end):
     return {"cores_by_role": cores, "versions_per_second": round(version_count / seconds, 2)}
 
 
-async def measure_portfolio(cluster, references, languages, model, round_count, timeout_seconds):
-    meter, version = ServerMeter(cluster), WARMUP_COUNT + round_count
+async def measure_portfolio(
+    cluster, references, languages, model, round_count, timeout_seconds, has_stored_state
+):
+    meter, version = ServerMeter(cluster), jobs.WARMUP_COUNT + round_count
     load_meters = [LoadMeter(lambda: [cluster.delay_process_id])]
     delay_sampler = asyncio.create_task(load_meters[0].sample_utilization())
     loss = {"region_loss_delay_seconds": None}
+
+    async def wait_for_version(items, number):
+        return await jobs.wait_for_versions(items, [number] * len(items), timeout_seconds)
+
     async with HttpTransport(cluster.ca_file) as transport:
         operator = create_operator(cluster, transport)
         for reference in references:
-            async with run_languages(cluster, operator, [reference], model) as load_meter:
-                await wait_for_versions([reference], [version], timeout_seconds)
+            await jobs.create_jobs(operator, [reference], model)
+            simulations = await jobs.create_simulations(cluster, [reference], has_stored_state)
+            async with jobs.run_languages(operator, [reference], simulations) as load_meter:
+                await wait_for_version([reference], version)
             load_meters.append(load_meter)
-        async with run_languages(cluster, operator, languages, model) as load_meter:
-            await wait_for_versions(languages, [WARMUP_COUNT] * len(languages), timeout_seconds)
-            start = read_totals(meter, cluster, languages)
-            is_timed = await wait_for_versions(
-                languages, [version] * len(languages), timeout_seconds
-            )
-            costs = summarize_costs(start, read_totals(meter, cluster, languages))
+        await jobs.create_jobs(operator, languages, model)
+        simulations = await jobs.create_simulations(cluster, languages, has_stored_state)
+        async with jobs.run_languages(operator, languages, simulations) as load_meter:
+            await wait_for_version(languages, 1)
+            start = read_totals(meter, cluster, languages, simulations)
+            is_timed = await wait_for_version(languages, version)
+            costs = summarize_costs(start, read_totals(meter, cluster, languages, simulations))
             print(json.dumps(costs), flush=True)
             if is_timed:
                 loss = await measure_region_loss(cluster, languages, round_count, timeout_seconds)
@@ -169,20 +142,12 @@ def run_benchmark(
     scenario_settings: ScenarioOption = "",
 ) -> None:
     """Time each size of job alone, all jobs together, and all jobs without a region."""
-    sizes = parse_cohorts(cohorts)
+    sizes = jobs.parse_cohorts(cohorts)
     enter_private_namespaces()
     threadpool_limits(1)
 
     def create_language(job_id, cohort_size, seed):
-        scenario = parse_settings(
-            scenario_settings,
-            Scenario,
-            seed=seed,
-            deltas="synthetic",
-            available_count=_AVAILABLE_PER_INVITED * cohort_size,
-        )
-        config = parse_settings(job_settings, JobConfig, cohort_size=cohort_size)
-        return Language(job_id, config, scenario, has_stored_state=has_stored_state)
+        return jobs.create_language(job_id, cohort_size, seed, job_settings, scenario_settings)
 
     with tempfile.TemporaryDirectory(prefix="rookfl-benchmark-") as path:
         cluster = RegionalCluster(directory or Path(path), aggregator_count, selector_count)
@@ -194,7 +159,7 @@ def run_benchmark(
             ]
             model = encode_tensors(create_model(preset, 1))
             arguments = cluster, references, languages, model, round_count, timeout_seconds
-            summary = asyncio.run(measure_portfolio(*arguments))
+            summary = asyncio.run(measure_portfolio(*arguments, has_stored_state))
             print(json.dumps(summary), flush=True)
             summary["verified"] = verify_languages(cluster.directory, references + languages)
     report_summary(summary)

@@ -9,6 +9,9 @@ import statistics
 import time
 from dataclasses import dataclass, field, replace
 
+import typer
+
+from benchmarks.command_line import parse_settings
 from rookfl.core.config import JobConfig
 from rookfl.core.records.rounds import Phase
 from rookfl.simulator.devices.participation import Target
@@ -20,7 +23,11 @@ from testkit.stored_slots import estimate_period, read_stored_slots
 # The cohorts of the first rounds are invited together.
 WARMUP_COUNT = 3
 
+# 2 million available phones for 39,000 invited.
+_AVAILABLE_PER_INVITED = 50
 _INVITED_PER_PROCESS = 500
+# The round in progress at a loss, and those whose cohorts were already invited.
+_RECOVERY_VERSION_COUNT = 3
 _CREATION_BATCH_SIZE = 6
 _POLL_SECONDS = 2.0
 
@@ -32,8 +39,6 @@ class Language:
     scenario: Scenario
     # The cluster's time of each version from 1, so that a slow read of the operator adds nothing.
     publication_times: list[float] = field(default_factory=list)
-    has_stored_state: bool = True
-    simulation: Simulation | None = None
     abandoned_count: int = 0
     leader: str | None = None
     _last_round_id: int = 0
@@ -47,16 +52,6 @@ class Language:
         seconds = self.list_round_seconds()[WARMUP_COUNT - 1 :][:round_count]
         return statistics.mean(seconds) if len(seconds) == round_count else None
 
-    async def create_job(self, cluster, operator, model):
-        await operator.create_job(self.job_id, self.config, model)
-        target = Target(cluster.device_urls, self.job_id, cluster.device_key, cluster.ca_file)
-        if self.has_stored_state:
-            period_seconds = estimate_period(self.scenario, self.config)
-            slots = await read_stored_slots(cluster, self.job_id, period_seconds)
-            target = replace(target, stored_slots=slots)
-        process_count = math.ceil(self.config.cohort_size / _INVITED_PER_PROCESS)
-        self.simulation = Simulation(self.scenario, target, process_count)
-
     async def follow_job(self, operator):
         while True:
             job = await operator.get_job(self.job_id)
@@ -68,7 +63,7 @@ class Language:
 
     def _record_round(self, round_):
         self._last_round_id = round_.round_id
-        row = {"job_id": self.job_id, "round_id": round_.round_id}
+        row = {"job_id": self.job_id, "round_id": round_.round_id, "leader": self.leader}
         if round_.phase is Phase.PUBLISHED:
             self.publication_times.append(round_.phase_started_at)
             seconds = self.list_round_seconds()[-1:]
@@ -79,18 +74,62 @@ class Language:
         print(json.dumps(row), flush=True)
 
 
+def parse_cohorts(text):
+    """`2x600,1x50` is [600, 600, 50]."""
+    try:
+        pairs = [tuple(map(int, item.split("x"))) for item in text.split(",")]
+        sizes = [size for count, size in pairs for _ in range(count)]
+    except ValueError:
+        sizes = []
+    if not sizes or min(sizes) < 2:
+        raise typer.BadParameter(
+            f"--cohorts is {text!r}; expected COUNTxSIZE, such as 3x2000,6x667"
+        )
+    return sizes
+
+
+def create_language(job_id, cohort_size, seed, job_settings, scenario_settings):
+    fleet = {"seed": seed, "available_count": _AVAILABLE_PER_INVITED * cohort_size}
+    return Language(
+        job_id,
+        parse_settings(job_settings, JobConfig, cohort_size=cohort_size),
+        parse_settings(scenario_settings, Scenario, deltas="synthetic", **fleet),
+    )
+
+
+async def create_jobs(operator, languages, model):
+    for start in range(0, len(languages), _CREATION_BATCH_SIZE):
+        batch = languages[start : start + _CREATION_BATCH_SIZE]
+        await asyncio.gather(*(operator.create_job(x.job_id, x.config, model) for x in batch))
+
+
+async def create_simulations(cluster, languages, has_stored_state, host_index=0, host_count=1):
+    """Return this host's share of the phones. The hosts take the processes in turn."""
+    simulations, earlier_count = [], 0
+    for language in languages:
+        job_id, scenario = language.job_id, language.scenario
+        target = Target(cluster.device_urls, job_id, cluster.device_key, cluster.ca_file)
+        if has_stored_state:
+            period_seconds = estimate_period(scenario, language.config)
+            slots = await read_stored_slots(cluster, job_id, period_seconds)
+            target = replace(target, stored_slots=slots)
+        count = math.ceil(language.config.cohort_size / _INVITED_PER_PROCESS)
+        if indices := range((host_index - earlier_count) % host_count, count, host_count):
+            simulations.append(Simulation(scenario, target, count, indices))
+        earlier_count += count
+    return simulations
+
+
 @contextlib.asynccontextmanager
-async def run_languages(cluster, operator, languages, model):
-    """Create the jobs and run their phones. The context's value meters those."""
-    for batch in range(0, len(languages), _CREATION_BATCH_SIZE):
-        items = languages[batch : batch + _CREATION_BATCH_SIZE]
-        await asyncio.gather(*(item.create_job(cluster, operator, model) for item in items))
-    meter = LoadMeter(lambda: [i for item in languages for i in item.simulation.get_process_ids()])
+async def run_languages(operator, languages, simulations):
+    """Run `simulations`, and follow and finally stop the jobs. The value meters the phones."""
+    meter = LoadMeter(lambda: [i for item in simulations for i in item.get_process_ids()])
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(meter.sample_utilization())]
-        for language in languages:
-            tasks.append(group.create_task(language.simulation.run()))
-            tasks.append(group.create_task(language.follow_job(operator)))
+        tasks = [
+            group.create_task(meter.sample_utilization()),
+            *(group.create_task(item.run()) for item in simulations),
+            *(group.create_task(item.follow_job(operator)) for item in languages),
+        ]
         yield meter
         for task in tasks:
             task.cancel()
@@ -111,5 +150,23 @@ async def wait_for_versions(languages, versions, timeout_seconds):
                 del pending[job_id]
             elif time.monotonic() > started_at + timeout_seconds:
                 return False
-        await asyncio.sleep(_POLL_SECONDS)
+        await asyncio.sleep(_POLL_SECONDS / 4)
     return True
+
+
+async def measure_recovery(languages, round_count, timeout_seconds):
+    """Call at the moment of a region's loss."""
+    earlier = [language.list_round_seconds() for language in languages]
+    abandoned_count = sum(language.abandoned_count for language in languages)
+    versions = [len(item.publication_times) + _RECOVERY_VERSION_COUNT for item in languages]
+    has_recovered = all(earlier) and await wait_for_versions(languages, versions, timeout_seconds)
+    delays = (
+        max(language.list_round_seconds()[len(seconds) :][:_RECOVERY_VERSION_COUNT])
+        - statistics.median(seconds[-round_count:])
+        for language, seconds in zip(languages, earlier, strict=True)
+    )
+    return {
+        "region_loss_delay_seconds": round(max(delays), 1) if has_recovered else None,
+        "region_loss_abandoned_count": sum(item.abandoned_count for item in languages)
+        - abandoned_count,
+    }

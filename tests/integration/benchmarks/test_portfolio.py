@@ -6,8 +6,8 @@ import sys
 import pytest
 import typer
 
-from benchmarks.portfolio.__main__ import compare_rounds, parse_cohorts
-from benchmarks.portfolio.languages import Language
+from benchmarks.portfolio.__main__ import compare_rounds
+from benchmarks.portfolio.languages import Language, parse_cohorts
 from rookfl.core.config import JobConfig
 from tests.programs import require_program
 
