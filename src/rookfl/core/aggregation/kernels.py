@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.system.jit import lazy_numba as numba
+from rookfl.system.jit.vector_width import prefer_wide_vectors
 from rookfl.tensors import FloatVector, IntVector
 from rookfl.tensors.quantization import BLOCK_SIZE, SCALE_BYTES
 
@@ -133,6 +134,7 @@ def _dequantize_blocks(
 
 @compile_loop
 def _dequantize_tile(source: ByteVector, count: int, bit_count: int, tile: FloatVector) -> None:
+    prefer_wide_vectors()
     block_count = -(-count // BLOCK_SIZE)
     # A constant width lets the compiler unroll the loops.
     if bit_count == 4:
@@ -213,6 +215,7 @@ def _sum_powers(
     squares: NDArray[np.float64],
     tile: FloatVector,
 ) -> tuple[float, float]:
+    prefer_wide_vectors()
     # One partial sum per index modulo the tile size vectorizes without reordering any addition,
     # and gives equal values an equal norm in every layout.
     run_start = 0
@@ -264,6 +267,7 @@ def _add_tile(
     scale: float,
     weight: np.int32 | np.int64,
 ) -> np.int64:
+    prefer_wide_vectors()
     checksum = np.int64(0)
     for offset in range(values.size):
         value = round_value(values[offset], scale)
@@ -328,6 +332,7 @@ def _add_batch(
     tile: FloatVector,
     coefficients: NDArray[np.int32],
 ) -> None:
+    prefer_wide_vectors()
     run_start, has_narrow_weights = 0, max(weights) < 2**31
     for run in layout:
         # A quantized run is bound by its decoding and not by memory, so groups gain nothing.

@@ -20,6 +20,7 @@ from rookfl.core.aggregation.kernels import (
     get_coefficient,
     read_segment,
 )
+from rookfl.system.jit.vector_width import prefer_wide_vectors
 from rookfl.tensors import FloatVector, IntVector
 from rookfl.tensors.quantization import BLOCK_SIZE
 
@@ -148,6 +149,7 @@ def _add_powers(
     tile: FloatVector,
 ) -> None:
     """Accumulate the sum and maximum of the magnitudes, and the plain and weighted squares."""
+    prefer_wide_vectors()
     sums, maxima, square_sums, weighted_sums = magnitudes[0], magnitudes[1], squares[0], squares[1]
     for row, probability in enumerate(probabilities):
         for first in range(0, row_length, _LANE_COUNT):
@@ -206,6 +208,7 @@ def _add_segment(
     count: int,
 ) -> None:
     """Add `count` values from index `first` of the row at `start`, in the lanes that have it."""
+    prefer_wide_vectors()
     cursors, checksums, tile, coefficients = scratch
     for offset in range(count):
         coefficients[offset] = get_coefficient(start + (first + offset) * stride)
