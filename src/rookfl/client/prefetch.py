@@ -1,6 +1,7 @@
 """What an invited device does before its round opens: download the model and measure its link."""
 
 import asyncio
+import functools
 import logging
 import math
 import secrets
@@ -36,6 +37,9 @@ _MIN_PLAUSIBLE_UPLOAD_FRACTION = 1 / 3
 _MAX_SPEED_TEST_COUNT = 4
 # A device that retries for longer could miss the opening of its round.
 _RETRY_TIMEOUT_SECONDS = 10.0
+
+# A proxy could compress a body that is not random. The devices of one process share it.
+_create_test_body = functools.lru_cache(maxsize=4)(secrets.token_bytes)
 
 _logger = logging.getLogger(__name__)
 
@@ -234,8 +238,7 @@ class Prefetcher:
             # The empty request also opens the connection, whose handshake must not be measured.
             seconds = await self._client.time_post(SPEED_TEST_PATH, b"")
             state.latency_seconds = min(state.latency_seconds, seconds)
-            # A proxy could compress a constant body.
-            body = secrets.token_bytes(state.speed_test_size)
+            body = _create_test_body(state.speed_test_size)
             seconds = await self._client.time_post(SPEED_TEST_PATH, body)
         except ProtocolError as error:
             _logger.info("the speed test failed: %s", error)

@@ -1,6 +1,7 @@
 """Authenticated requests with retries and failover, for the device and operator clients."""
 
 import asyncio
+import functools
 import random
 import re
 import time
@@ -58,10 +59,10 @@ class FailoverClient:
     def __init__(
         self, urls: Sequence[str], token: str, transport: Transport, role: Role | None = None
     ) -> None:
-        if not urls or not all(map(_ENTRY_URL_PATTERN.fullmatch, urls)):
+        if not (origins := _parse_entry_urls(tuple(urls))):
             raise ValueError(f"urls is {urls!r}; expected a list of http(s)://HOST[:PORT] values")
         # Devices that all started at the first URL would overload that node.
-        self.entry_urls = random.sample([url.rstrip("/") for url in urls], len(urls))
+        self.entry_urls = sorted(origins, key=lambda _: random.random())
         self._failure_times: dict[str, float] = {}
         self._authorization = f"Bearer {token.strip()}"
         self._transport = transport
@@ -248,7 +249,8 @@ class FailoverClient:
             self.preferred_origin = origin
 
     def _resolve_url(self, target: str) -> str:
-        entry_url = min(self.entry_urls, key=lambda url: self._failure_times.get(url, 0.0))
+        if (entry_url := self.entry_urls[0]) in self._failure_times:
+            entry_url = min(self.entry_urls, key=lambda url: self._failure_times.get(url, 0.0))
         origin, path = _split_url(target)
         # A misconfigured node must not make the client send its token without TLS.
         is_downgrade = entry_url.startswith("https:") and not origin.startswith("https:")
@@ -279,6 +281,14 @@ async def _iterate_buffers(buffers: Sequence[bytes | memoryview]) -> AsyncIterat
         yield memoryview(buffer).cast("B")
 
 
+@functools.lru_cache(maxsize=64)
+def _parse_entry_urls(urls: tuple[str, ...]) -> tuple[str, ...]:
+    """Return their origins, or none if one of `urls` is invalid."""
+    is_valid = all(map(_ENTRY_URL_PATTERN.fullmatch, urls))
+    return tuple(url.rstrip("/") for url in urls) if is_valid else ()
+
+
+@functools.lru_cache(maxsize=1024)
 def _split_url(url: str) -> tuple[str, str]:
     """Return the origin, which is empty for a bare path, and the path with its query."""
     parts = urlsplit(url)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections.abc import Awaitable
 
 # The phones that wake up within this time share a timer. Their clocks omit the delay.
 _TICK_SECONDS = 0.004
@@ -50,8 +51,8 @@ class PhoneClock:
         """Call this after a wait that would have ended at the same time without the lag."""
         self._lag_seconds = 0.0
 
-    async def sleep(self, seconds: float) -> None:
-        await self.sleep_until(self.get_time() + seconds)
+    def sleep(self, seconds: float) -> Awaitable[None]:
+        return self.sleep_until(self.get_time() + seconds)
 
     async def sleep_until(self, end_time: float) -> None:
         if (seconds := end_time - self.get_time()) <= 0:

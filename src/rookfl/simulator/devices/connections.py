@@ -2,7 +2,6 @@
 
 from collections.abc import AsyncIterable, AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
-from dataclasses import replace
 
 from rookfl.client.http.transport import Request, Response, Transport
 from rookfl.protocol.device import CHECK_IN_PATH
@@ -72,11 +71,12 @@ class Connections:
             if _CDN_PATH_PREFIX in request.url:
                 self._counters.cdn_connection_count += self._pending_handshake_count
             # The server may have held a check-in, and a round starts with its reply.
-            if request.url.endswith(_CHECK_IN_SUFFIX):
+            if is_check_in := request.url.endswith(_CHECK_IN_SUFFIX):
                 self.clock.reset_lag()
             await self.clock.sleep(self._pop_handshake_seconds() + self._round_trip_seconds / 2)
-            if "transfer-encoding" in response.headers and request.url.endswith(_CHECK_IN_SUFFIX):
-                response = replace(response, chunks=self._delay_held_reply(response.chunks))
+            if is_check_in and "transfer-encoding" in response.headers:
+                chunks = self._delay_held_reply(response.chunks)
+                response = Response(response.status, response.headers, chunks)
             yield response
 
     async def _delay_held_reply(self, chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:

@@ -1,7 +1,6 @@
 """A phone's network link: a transport wrapper that paces transfers and injects faults."""
 
 import asyncio
-import dataclasses
 import time
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
@@ -82,7 +81,7 @@ class Link:
         if model := self.shared_models.get(request.url.rpartition("/")[2]):
             return self._send_download(request, model)
         if request.body and request.url.endswith(SPEED_TEST_PATH):
-            request = dataclasses.replace(request, body=self._iterate_speed_test(request))
+            request = _replace_body(request, self._iterate_speed_test(request))
         return self._connections.send_request(request)
 
     @asynccontextmanager
@@ -93,7 +92,7 @@ class Link:
                 if response.status == HTTPStatus.PARTIAL_CONTENT:
                     offset = int(request.headers["Range"].removeprefix("bytes=").partition("-")[0])
                 chunks = self._iterate_download(response.chunks, model, offset)
-                response = dataclasses.replace(response, chunks=chunks)
+                response = Response(response.status, response.headers, chunks)
             yield response
 
     @asynccontextmanager
@@ -103,7 +102,7 @@ class Link:
             self._clear_fault(uploads_late=False)
             await asyncio.sleep(self.deadline + _LATE_UPLOAD_MARGIN_SECONDS - time.monotonic())
             self._counters.late_upload_count += 1
-        request = dataclasses.replace(request, body=self._iterate_upload(request))
+        request = _replace_body(request, self._iterate_upload(request))
         async with self._connections.send_request(request) as response:
             if self._behavior.loses_reply:
                 self._clear_fault(loses_reply=False)
@@ -164,6 +163,10 @@ class Link:
     def _clear_fault(self, **changes: object) -> None:
         """Keep a fault from recurring in the SDK's retries."""
         self._behavior = structs.replace(self._behavior, **changes)
+
+
+def _replace_body(request: Request, body: AsyncIterable[memoryview]) -> Request:
+    return Request(request.method, request.url, request.headers, body)
 
 
 async def _iterate_body(request: Request) -> AsyncIterator[memoryview]:
