@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from rookfl.aggregator.shards import increments
+from rookfl.aggregator.shards import checkpoints, increments
 from rookfl.aggregator.shards.increments import Increment
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.node.peers.tasks import PutCheckpoint, PutIncrement
@@ -71,6 +71,15 @@ def test_few_small_uploads_are_replicated_instead_of_the_sum(monkeypatch):
         assert type(request) is PutIncrement
         assert reply
         assert len(request.content) < len(round_steps.BODY) + 20_000 < 2 * VALUE_COUNT
+
+
+def test_sum_that_is_replicated_in_parts_survives_its_owner(monkeypatch):
+    monkeypatch.setattr(checkpoints, "_MIN_PART_SIZE", 1000)
+    use_encoding(monkeypatch, "float32")
+    monkeypatch.setattr(increments, "_BYTES_PER_VALUE", 0)
+    records = record_requests(monkeypatch)
+    run_scenario(check_failover)
+    assert PutCheckpoint not in {type(request) for request, *_ in records}
 
 
 def test_sum_is_replicated_if_the_uploads_are_larger(monkeypatch):

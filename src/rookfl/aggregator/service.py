@@ -49,6 +49,7 @@ from rookfl.node.peers.tasks import (
     GetReports,
     GetSlice,
     PutCheckpoint,
+    PutCheckpointPart,
     PutIncrement,
     RelayCheckpoint,
     StagePlan,
@@ -103,6 +104,9 @@ class Aggregator:
                 return await self._increments.apply_increment(request)
             case PutCheckpoint():
                 self._checkpoints.put_checkpoint(request)
+                return self.view.node.instance.encode()
+            case PutCheckpointPart():
+                self._checkpoints.put_part(request)
                 return self.view.node.instance.encode()
             case RelayCheckpoint():
                 checkpoint = await asyncio.to_thread(self._relay.decrypt_checkpoint, request)

@@ -1,5 +1,6 @@
 """The replies to the members of a cohort: invitations and assignments."""
 
+import asyncio
 import logging
 import math
 
@@ -104,14 +105,18 @@ class MemberReplies:
         upload_encoding = context.config.assigned_upload_encoding
         has_encoding = protocol.can_encode_update(request.encodings)
 
-        snapshot = await self._view.read_since(transaction_count)
-        if not self._is_open(snapshot.get_job(job.job_id), round_):
-            return None
         budget, member = (
             round_.budget or RoundBudget(),
             Member(stratum, request.can_prefetch, request.ready),
         )
         work_seconds = budget.estimate_seconds(context.config, member)
+        heads = self._view.snapshot.shard_heads.get(job.job_id, ())
+        seconds = budget.get_start_seconds(work_seconds, round_.invited_count / max(1, len(heads)))
+        if (delay_seconds := round_.opened_at + seconds - self._view.clock.get_time()) > 0:
+            await asyncio.sleep(delay_seconds)
+        snapshot = await self._view.read_since(transaction_count)
+        if not self._is_open(snapshot.get_job(job.job_id), round_):
+            return None
         ticket = Ticket(
             job_id=job.job_id,
             round_id=round_.round_id,
@@ -130,7 +135,7 @@ class MemberReplies:
             self._assigned_round_ids[job.job_id] = round_.round_id
             message = "job %s: round %d first assignment seconds: age=%.3f"
             logger.info(message, job.job_id, round_.round_id, age_seconds)
-        seconds = budget.assign_seconds(request.ready)
+        assigned_seconds = budget.assign_seconds(request.ready)
         return Assignment(
             job_id=job.job_id,
             round_id=round_.round_id,
@@ -147,7 +152,7 @@ class MemberReplies:
             frozen_tensors=context.plan.frozen_tensors or (),
             metrics=tuple(context.config.metrics),
             metric_ranges=context.config.metrics,
-            budget_seconds=seconds and max(0.0, seconds - age_seconds),
+            budget_seconds=assigned_seconds and max(0.0, assigned_seconds - age_seconds),
             upload_size=budget.upload_size if has_encoding else context.base.model_size,
             row_fractions=budget.row_fractions if has_encoding else ALL_ROWS,
             secure=protocol.create_assignment(pseudonym, stratum),

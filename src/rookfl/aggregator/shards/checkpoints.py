@@ -8,13 +8,20 @@ from functools import partial
 from rookfl.aggregator.array_pool import ArrayPool
 from rookfl.aggregator.shards.checkpoint_relay import CheckpointRelay
 from rookfl.core.aggregation.accumulator import get_max_checkpoint_size, pack_checkpoint
+from rookfl.core.optimizers.threads import split_range
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node, get_domain_ranks
 from rookfl.node.peers.fetching import HEDGE_SECONDS, fetch_content
-from rookfl.node.peers.tasks import GetCheckpoint, PutCheckpoint, PutIncrement
+from rookfl.node.peers.tasks import (
+    CheckpointKey,
+    GetCheckpoint,
+    PutCheckpoint,
+    PutCheckpointPart,
+    PutIncrement,
+)
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.hedging import call_hedged
+from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.notifications import Signal
@@ -22,6 +29,10 @@ from rookfl.tensors import Buffer
 
 # A second copy of a checkpoint that is merely slow adds to the load that made it slow.
 _HEDGE_BYTES_PER_SECOND = 4 * 2**20
+# Each part has its own connection. One connection needs six round trips for 10 MB, because its
+# congestion window starts small after a pause (journal/round-costs.md).
+_MIN_PART_SIZE = 2**20
+_MAX_PART_COUNT = 8
 
 
 class CheckpointStore:
@@ -34,9 +45,11 @@ class CheckpointStore:
         self._relay = relay
         # The targets of a failed replication that have answered no direct request since.
         self._unreachable_names: set[str] = set()
-        self._checkpoints: dict[tuple[object, ...], PutCheckpoint] = {}
+        self._checkpoints: dict[CheckpointKey, PutCheckpoint] = {}
+        # By key, then by index.
+        self._parts: dict[CheckpointKey, dict[int, memoryview]] = {}
         # The keys of those whose job was absent from the last snapshot.
-        self._orphaned_keys: set[tuple[object, ...]] = set()
+        self._orphaned_keys: set[CheckpointKey] = set()
         # By digest: the values that reducers have fetched.
         self._served_counts = Counter[str]()
         self._slice_served = Signal()
@@ -48,6 +61,16 @@ class CheckpointStore:
 
     def put_checkpoint(self, checkpoint: PutCheckpoint) -> None:
         self._checkpoints[checkpoint.key] = checkpoint
+
+    def put_part(self, part: PutCheckpointPart) -> None:
+        if part.key in self._checkpoints:
+            return
+        parts = self._parts.setdefault(part.key, {})
+        parts[part.part_index] = part.content
+        if len(parts) == part.part_count:
+            content = memoryview(b"".join(parts[index] for index in range(len(parts))))
+            self.put_checkpoint(PutCheckpoint(*part.key, content))
+            del self._parts[part.key]
 
     def get_checkpoint(self, digest: str) -> Buffer:
         """Return the content, or no bytes if this node has no copy."""
@@ -123,7 +146,7 @@ class CheckpointStore:
             if increment and self._view.snapshot.is_assigned(checkpoint.job_id, node):
                 request = PutIncrement(*checkpoint.key, increment)
                 reply = await self._transport.call(node.peer_url, request)
-            reply = reply or await self._transport.call(node.peer_url, checkpoint)
+            reply = reply or await self._send_parts(node, checkpoint)
             self._unreachable_names.discard(node.name)
             return reply
 
@@ -132,6 +155,20 @@ class CheckpointStore:
         paths = [partial(send_directly), partial(self._relay.send_checkpoint, node, checkpoint)]
         hedge_seconds = _get_hedge_seconds(checkpoint)
         return (await call_hedged(lambda send: send(), paths, hedge_seconds=hedge_seconds))[0]
+
+    async def _send_parts(self, node: Node, checkpoint: PutCheckpoint) -> bytes:
+        """Return the instance that has received every part, or no bytes."""
+        content, job = checkpoint.content, self._view.snapshot.jobs.get(checkpoint.job_id)
+        count = min(_MAX_PART_COUNT, len(content) // _MIN_PART_SIZE)
+        # An aggregator of format 5 takes no parts.
+        if count < 2 or not (job and job.is_upgraded):
+            return await self._transport.call(node.peer_url, checkpoint)
+        parts = [
+            PutCheckpointPart(checkpoint.key, index, count, content[span])
+            for index, span in enumerate(split_range(len(content), count))
+        ]
+        replies = await call_all(partial(self._transport.call, node.peer_url), parts)
+        return replies[0] if len(set(replies)) == 1 else b""
 
     async def _call_while_live(
         self, node: Node, checkpoint: PutCheckpoint, increment: memoryview | None
@@ -157,15 +194,20 @@ class CheckpointStore:
     def _drop_obsolete(self, snapshot: Snapshot) -> None:
         orphaned_keys = {
             key
-            for key, item in self._checkpoints.items()
-            if item.job_id not in snapshot.jobs and item.job_id not in snapshot.unreadable_jobs
+            for key in (*self._checkpoints, *self._parts)
+            if key[0] not in snapshot.jobs and key[0] not in snapshot.unreadable_jobs
         }
         # One snapshot may predate the job. The next was read after the checkpoint had arrived.
         deleted_keys, self._orphaned_keys = orphaned_keys & self._orphaned_keys, orphaned_keys
         self._checkpoints = {
             key: item
             for key, item in self._checkpoints.items()
-            if key not in deleted_keys and not _is_obsolete(item, snapshot)
+            if key not in deleted_keys and not _is_obsolete(key, snapshot)
+        }
+        self._parts = {
+            key: parts
+            for key, parts in self._parts.items()
+            if key not in deleted_keys and not _is_obsolete(key, snapshot)
         }
         for digest in [key for key in self._served_counts if not self.get_checkpoint(key)]:
             del self._served_counts[digest]
@@ -175,13 +217,14 @@ def _get_hedge_seconds(checkpoint: PutCheckpoint) -> float:
     return HEDGE_SECONDS + len(checkpoint.content) / _HEDGE_BYTES_PER_SECOND
 
 
-def _is_obsolete(checkpoint: PutCheckpoint, snapshot: Snapshot) -> bool:
+def _is_obsolete(key: CheckpointKey, snapshot: Snapshot) -> bool:
     """Each condition stays true once it is true, so a stale snapshot never drops too much."""
-    job = snapshot.jobs.get(checkpoint.job_id)
+    job_id, round_id, index, epoch, sequence, digest = key
+    job = snapshot.jobs.get(job_id)
     if job is None:
         return False
-    if job.active_round is None or job.active_round.round_id != checkpoint.round_id:
-        return job.has_round_ended(checkpoint.round_id)
-    head = snapshot.shard_heads[checkpoint.job_id][checkpoint.index]
-    is_fenced = checkpoint.epoch < head.epoch and checkpoint.digest != head.digest
-    return is_fenced or checkpoint.sequence < head.sequence
+    if job.active_round is None or job.active_round.round_id != round_id:
+        return job.has_round_ended(round_id)
+    head = snapshot.shard_heads[job_id][index]
+    is_fenced = epoch < head.epoch and digest != head.digest
+    return is_fenced or sequence < head.sequence

@@ -28,6 +28,11 @@ _LATE_UPLOAD_FACTOR = 1.25
 # steps make no device late (journal/fewer-rounds.md).
 _MAX_EXTENDED_STEP_COUNT = 8
 _EXTENDED_BUDGET_FRACTION = 0.9
+# What an aggregator spends on one device at an opening. Most devices download twice a slow one's
+# bytes, so the rate is half of an aggregator's (journal/round-costs.md).
+_ASSIGNMENT_SECONDS = 0.001
+_SLOW_BYTES_PER_SECOND = 100e6
+_MAX_START_SECONDS = 2.0
 
 
 class TimingClass(enum.IntEnum):
@@ -114,6 +119,18 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
             return plan_full_work(report.example_count if report else None, training)
         sizes = self.download_size, self.upload_size
         return plan_work(self.assign_seconds(report), report, *sizes, training, self.row_fractions)
+
+    def get_start_seconds(self, work_seconds: float, member_count: float) -> float:
+        """Return the age at which an aggregator with `member_count` members assigns a device.
+
+        The downloads at an opening share its core and link, so a device with spare time yields to
+        the others, and keeps half of that time. `work_seconds` is from `estimate_seconds`.
+        """
+        if not (planned_seconds := PLANNED_FRACTION * (self.seconds or 0.0)):
+            return 0.0
+        member_seconds = _ASSIGNMENT_SECONDS + self.download_size / _SLOW_BYTES_PER_SECOND
+        burst_seconds = min(member_count * member_seconds, planned_seconds / 2, _MAX_START_SECONDS)
+        return burst_seconds * max(0.0, 1 - work_seconds / planned_seconds)
 
     def classify_seconds(self, work_seconds: float) -> TimingClass:
         """`work_seconds` is a result of `estimate_seconds`."""

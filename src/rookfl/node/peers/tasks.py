@@ -8,6 +8,9 @@ from rookfl.node.peers import ContentRequest, PeerRequest
 from rookfl.protocol.errors import UnavailableError
 from rookfl.tensors import Buffer, IntVector
 
+# The fields of a `PutCheckpoint` that precede its content.
+CheckpointKey = tuple[str, int, int, int, int, str]
+
 
 class StoreVersion(PeerRequest, frozen=True):
     """To a coordinator: derive the version of these checkpoints. The reply follows the fsync."""
@@ -88,9 +91,18 @@ class PutCheckpoint(ContentRequest, frozen=True):
     content: memoryview
 
     @property
-    def key(self) -> tuple[str, int, int, int, int, str]:
+    def key(self) -> CheckpointKey:
         """Equal keys mean equal checkpoints."""
         return self.job_id, self.round_id, self.index, self.epoch, self.sequence, self.digest
+
+
+class PutCheckpointPart(ContentRequest, frozen=True):
+    """Like `PutCheckpoint`. The aggregator holds the checkpoint once it has every part."""
+
+    key: CheckpointKey
+    part_index: int
+    part_count: int
+    content: memoryview
 
 
 class PutIncrement(PutCheckpoint, frozen=True):

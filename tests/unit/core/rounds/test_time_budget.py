@@ -1,6 +1,7 @@
 """The budget and the close of format 4, for the simulator's default phones on a virtual clock."""
 
 import itertools
+import math
 import types
 
 import numpy as np
@@ -129,6 +130,15 @@ def test_row_fractions_rise_to_1_and_the_least_one_always_fits_the_budget(work_l
     assert shortest.row_fractions == (1 / 16, 3 / 16)
     assert budget.row_fractions[0] == pytest.approx(16 ** (work_level - 1), abs=1e-4)
     assert budget.row_fractions[0] * size / 1e5 < 0.78 * budget.seconds
+
+
+def test_only_a_device_with_spare_time_yields_at_the_opening_of_a_large_round():
+    budget = RoundBudget(seconds=5.0, download_size=2**18)
+    starts = [budget.get_start_seconds(seconds, 500) for seconds in (1, 3, 3.9, math.inf)]
+    assert (3.9 - 1) / 2 >= starts[0] > starts[1] > 0.3
+    assert starts[2:] == pytest.approx([0, 0])
+    assert budget.get_start_seconds(1, 5) < 0.02
+    assert RoundBudget().get_start_seconds(math.inf, 500) == 0
 
 
 def test_budget_covers_a_slow_stratum_but_not_a_few_slow_devices():
