@@ -144,11 +144,6 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     # The least of its rows that a device on a slow link uploads. 1 turns sampling off.
     min_row_fraction: Literal["auto"] | Annotated[float, Meta(ge=1 / 64, le=1)] = "auto"
 
-    # `adaptive` publishes the average of its iterates, and normalizes each value of a random
-    # model's layers. That saves 9 to 16% of the synthetic benchmark's rounds. It is off because a
-    # real-text LSTM gained nothing beyond noise. Turn it on if it wins a trial with your own model
-    # (journal/published-average.md).
-    accelerated_optimizer: bool = False
     # A weight, by which jobs share the devices and the cores when those are short.
     priority: Annotated[int, Meta(ge=1, le=100)] = 10
     max_shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 16

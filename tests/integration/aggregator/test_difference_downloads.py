@@ -138,8 +138,7 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
 
 async def test_devices_train_ahead_of_a_published_average(create_job):
     settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
-    settings |= {"optimizer": AdaptiveConfig(), "accelerated_optimizer": True}
-    job = await create_job(4, 4, draw_values(0, 1), **settings)
+    job = await create_job(4, 4, draw_values(0, 1), optimizer=AdaptiveConfig(), **settings)
     await open_round(job, await invite_cohort(job, "first"))
     versions = []
     for version in range(1, 7):
@@ -155,16 +154,16 @@ async def test_devices_train_ahead_of_a_published_average(create_job):
     assert offset @ step / (step @ step) == pytest.approx(record.copy_lookahead, abs=0.05)
 
 
-async def test_accelerated_optimizer_is_toggled_and_rolled_back_in_a_running_job(create_job):
+async def test_published_average_is_toggled_and_rolled_back_in_a_running_job(create_job):
     settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
     model = {"w": draw_values(0, 0.1)["w"].reshape(128, -1)}
     job = await create_job(4, 4, model, optimizer=AdaptiveConfig(), **settings)
     await open_round(job, await invite_cohort(job, "first"))
     chance_metrics = {"accuracy": 0.01, "loss": 4.6}
 
-    async def publish_version(version, is_next_accelerated):
+    async def publish_version(version, is_next_average):
         cohort = await invite_cohort(job, f"cohort{version}")
-        await job.operator.update_config(job.job_id, {"accelerated_optimizer": is_next_accelerated})
+        await job.operator.update_config(job.job_id, {"download_differences": is_next_average})
         content = encode_values({"w": draw_values(version, STEP)["w"].reshape(128, -1)})
         for phone in job.devices:
             await phone.client.upload_update(phone.assignment, content, 1, metrics=chance_metrics)

@@ -66,7 +66,7 @@ def add_averaging(
 ) -> RoundPlan:
     """Publish the average only if most devices will train coarse copies, which look ahead of it."""
     is_adaptive = isinstance(config.optimizer, AdaptiveConfig | WhitenedConfig)
-    if not (config.accelerated_optimizer and is_adaptive and budget and budget.copy_spacing):
+    if not (is_adaptive and budget and budget.copy_spacing):
         return plan
     is_common = sum(item.can_prefetch for item in members) >= _MIN_COPY_SHARE * len(members)
     return structs.replace(plan, publishes_average=is_common or UNSET)

@@ -67,10 +67,9 @@ def create_optimizer(
     download_encoding: str = "float32",
     upload_encoding: str = "float32",
     has_differences: bool = False,
-    normalizes_values: bool = False,
 ) -> ServerOptimizer:
     """For a job without privacy. Raises `OptimizerError`, as a plugin's `compute_step` does."""
-    options = download_encoding, upload_encoding, has_differences, normalizes_values
+    options = download_encoding, upload_encoding, has_differences
     match config:
         case AdaptiveConfig():
             return AdaptiveOptimizer(config, *options)

@@ -9,7 +9,6 @@ FORMAT_6_SETTINGS: Fields = {
     "tied_tensors": (),
     "distinct_tensors": (),
     "priority": 10,
-    "accelerated_optimizer": False,
 }
 
 # Nothing below may change: these tables describe released formats.

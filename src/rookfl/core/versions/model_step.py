@@ -49,7 +49,7 @@ def _create_optimizer(config: JobConfig) -> ServerOptimizer:
         return PrivateOptimizer(config.optimizer)
     encoding = "float32" if config.secure_aggregation else config.assigned_upload_encoding
     has_differences = config.download_differences and config.download_encoding == "int8"
-    options = config.download_encoding, encoding, has_differences, config.accelerated_optimizer
+    options = config.download_encoding, encoding, has_differences
     return dispatch.create_optimizer(config.optimizer, *options)
 
 
@@ -206,10 +206,7 @@ def compile_optimizers() -> None:
     model: Tensors = {"matrix": np.eye(9, 8, dtype=np.float32), "vector": np.ones(8, np.float32)}
     for optimizer, metrics in (
         (dispatch.create_optimizer(AdaptiveConfig()), {}),
-        (
-            dispatch.create_optimizer(AdaptiveConfig(), normalizes_values=True),
-            {"accuracy": 0.0, "loss": 9.0},
-        ),
+        (dispatch.create_optimizer(AdaptiveConfig()), {"accuracy": 0.0, "loss": 9.0}),
         (PrivateOptimizer(resolve_whitened_config(WhitenedConfig())), {}),
     ):
         state: Tensors = {}

@@ -14,7 +14,7 @@ from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.manifest import LearningState
 from testkit.reference.optimizers import compute_lookahead, compute_reference_step
 
-CONFIG = JobConfig(accelerated_optimizer=True)
+CONFIG = JobConfig()
 CHANCE_METRICS = {"accuracy": 0.01, "loss": 4.6}
 
 
@@ -23,7 +23,7 @@ def test_lookahead_of_the_average_is_the_point_that_is_published_otherwise():
     model = {"w": np.float32(generator.normal(0, 0.3, (40, 12)))}
     signal, optimizer = (
         generator.normal(size=480),
-        create_optimizer(config, has_differences=True, normalizes_values=True),
+        create_optimizer(config, has_differences=True),
     )
     state, moments, mixed_state, average, point = {}, {}, {}, 0, 0
     for number in range(1, 13):
@@ -38,7 +38,6 @@ def test_lookahead_of_the_average_is_the_point_that_is_published_otherwise():
             *(config, {"w": (40, 12)}, np.float64(model["w"]).ravel(), moments, delta, *arguments),
             has_differences=True,
             publishes_average=True,
-            normalizes_values=True,
         )
         np.testing.assert_allclose(step, expected, atol=2**-21 * np.abs(expected).max())
         average, point = average + step, point + mixed_step
@@ -53,10 +52,9 @@ def test_lookahead_of_the_average_is_the_point_that_is_published_otherwise():
     ("config", "spacing", "prefetching_count", "is_expected"),
     [
         (CONFIG, 3.0, 8, True),
-        (JobConfig(), 3.0, 10, False),
         (CONFIG, 3.0, 7, False),
         (CONFIG, 0.0, 10, False),
-        (JobConfig(optimizer=AverageConfig(), accelerated_optimizer=True), 3.0, 10, False),
+        (JobConfig(optimizer=AverageConfig()), 3.0, 10, False),
     ],
 )
 def test_average_is_published_only_if_most_devices_train_ahead_of_it(

@@ -20,7 +20,7 @@ def compute_tensor_state(shape, metrics=None):
     """Return the part of the state that belongs to one tensor, whose name is empty."""
     model = {"": np.random.default_rng(0).standard_normal(shape, np.float32)}
     inputs = StepInput(model, model[""].ravel().astype(float), {}, 1, 3000.0, 1.0, metrics or {})
-    _, state = create_optimizer(AdaptiveConfig(), normalizes_values=True).compute_step(inputs)
+    _, state = create_optimizer(AdaptiveConfig()).compute_step(inputs)
     return {key: value for key, value in state.items() if key.endswith("/")}
 
 

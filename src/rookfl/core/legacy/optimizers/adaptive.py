@@ -68,6 +68,9 @@ class _StepComputation(StepComputation):
         }
         return small_initialization.find_untrained_tensors(parameters, self._deltas, inputs.metrics)
 
+    def _is_accelerated(self, name: str) -> bool:
+        return False
+
     def _has_bounds(self, name: str) -> bool:
         return self._is_bounded and name not in self._exempt_tensors
 
