@@ -37,6 +37,19 @@ def test_missed_quorum_costs_three_budgets():
     run_fleet(check_fleet)
 
 
+def test_delay_that_has_ended_does_not_triple_the_cost_of_a_missed_quorum():
+    async def check_fleet(fleet):
+        fleet.get_work_seconds = lambda round_id, index: 12 if round_id in (3, 7) else WORK_SECONDS
+        fleet.get_finisher_count = lambda round_id: QUORUM - 1 if round_id == 5 else FINISHER_COUNT
+        rounds = (await fleet.wait_for_rounds(7))[:7]
+
+        [abandoned] = [round_ for round_ in rounds if round_.phase is Phase.ABANDONED]
+        assert abandoned.round_id == 5
+        assert 12 < list_open_seconds([abandoned])[0] < 18
+
+    run_fleet(check_fleet)
+
+
 @pytest.mark.parametrize("evidence", ["status requests", "slow upload", "no plan", "no renewal"])
 def test_round_without_its_quorum_waits_for_a_device_that_is_still_working(evidence):
     async def check_fleet(fleet):

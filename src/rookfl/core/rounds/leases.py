@@ -15,6 +15,8 @@ from rookfl.core.records.rounds import Progress
 # A lease ends at this multiple of the round's age at which the device was expected or last active.
 # A device that is late sends a status request whenever its time has doubled (docs/protocol.md).
 LEASE_FACTOR = 3
+# A delay that has ended may recur, but must not triple the wait of every hopeless round after it.
+_EARLIER_QUORUM_FACTOR = 1.25
 # Late devices may still complete a round that has more of its quorum when the fleet has left.
 _MAX_DEPARTED_QUORUM_SHARE = 0.9
 
@@ -31,7 +33,8 @@ def get_min_wait_seconds(
         return math.inf
     rounds = (sorted(chain(*(group.seconds for group in item.groups))) for item in recent)
     quorum_seconds = [times[config.quorum - 1] for times in rounds if len(times) >= config.quorum]
-    return LEASE_FACTOR * max([budget.planned_close_seconds, *quorum_seconds])
+    lease_seconds = LEASE_FACTOR * max([budget.planned_close_seconds, *quorum_seconds[-1:]])
+    return max(lease_seconds, _EARLIER_QUORUM_FACTOR * max(quorum_seconds, default=0.0))
 
 
 def is_quorum_unreachable(
