@@ -3,13 +3,14 @@
     python -m experiments.pace_steering SCENARIO
 
 The main job runs at a fraction of its size. Each row covers the time since the previous one, and
-rates are scaled to the full size.
+rates are scaled to the full size. Connections include the selectors' redirects.
 """
 
 import math
 
 import typer
 
+from rookfl.core.rounds import steering
 from testkit.pacing_model import PacingModel, compute_shares
 
 FULL_COHORT_SIZE = 6000
@@ -21,6 +22,7 @@ def print_rows(model, *durations):
     for seconds in durations:
         counts = model.run(seconds)
         round_count, connection_count = counts["rounds"] or math.nan, counts["connections"]
+        connection_count += counts["redirects"]
         shares = {group: round(share, 2) for group, share in compute_shares(counts).items()}
         print(
             f"{model.now:6.0f} s: period {model.job.pacing.period_seconds:7.1f} s, "
@@ -36,6 +38,13 @@ def print_rows(model, *durations):
 def run_ramp(model, count):
     model.add_devices("polite", count, 300, **SIMULATED_PHONE)
     print_rows(model, 20, 80, 200, 300, 600, 2400)
+
+
+def run_main_job(model, count):
+    """The phones of `benchmarks.time_to_target`, and uneven rounds of 5.5 s."""
+    model = PacingModel(model.job.cohort_size, 5.5, 8, model.seed, round_sigma=0.12)
+    model.add_devices("polite", count, 300, is_replaced_late=True, **SIMULATED_PHONE)
+    print_rows(model, 20, 40, 140, 100, 100, 400)
 
 
 def run_slow_ramp(model, count):
@@ -124,6 +133,9 @@ def run_experiment(
     stored_period_seconds: float = 0.0,
 ) -> None:
     SIMULATED_PHONE["stored_period_seconds"] = stored_period_seconds
+    # These two are absolute rates, so they are scaled like the fleet.
+    steering._STORM_SLOTS_PER_SECOND *= cohort_size / FULL_COHORT_SIZE
+    steering._MIN_SAMPLED_SLOTS_PER_SECOND *= cohort_size / FULL_COHORT_SIZE
     count = full_device_count * cohort_size // FULL_COHORT_SIZE
     globals()[f"run_{scenario}"](PacingModel(cohort_size, seed=seed, has_cdn=cdn), count)
 

@@ -74,7 +74,7 @@ class PacingModel:
         has_cdn=False,
         round_sigma=0.0,
     ):
-        self._has_cdn, self._round_sigma = has_cdn, round_sigma
+        self.seed, self._has_cdn, self._round_sigma = seed, has_cdn, round_sigma
         self._noise = random.Random(f"noise/{seed}")
         # The fleet sample: the time of the last check-in, by rank.
         self._check_in_times, self._max_rank = {}, 1.0

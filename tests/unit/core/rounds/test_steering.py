@@ -84,6 +84,16 @@ def test_rounds_get_their_devices_and_polling_gains_nothing():
     assert compute_shares(counts)["polling"] < 1.1
 
 
+def test_end_of_an_arrival_needs_no_decrease_that_polling_could_exploit():
+    model = PacingModel(2 * COHORT_SIZE, round_seconds=5.5)
+    model.add_devices("polite", 2 * DEVICE_COUNT * 9 // 10, 300)
+    model.add_devices("polling", 2 * DEVICE_COUNT // 10, 300, poll_seconds=40)
+    model.run(300)
+    period_seconds = model.job.pacing.period_seconds
+    assert compute_shares(model.run(300))["polling"] < 1.1
+    assert model.job.pacing.period_seconds > period_seconds / 2
+
+
 def test_rounds_keep_their_pace_while_the_fleet_shrinks_to_a_quarter():
     model = PacingModel(COHORT_SIZE)
     model.add_devices("polite", DEVICE_COUNT // 4, 60)
