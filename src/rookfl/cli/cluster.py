@@ -31,7 +31,7 @@ def create_cluster(
     ] = 3,
     selector_count: Annotated[
         int, typer.Option("--selectors", min=0, max=256, help="They answer first check-ins.")
-    ] = 0,
+    ] = 2,
     domain_count: Annotated[
         int, typer.Option("--domains", min=1, help="Failure domains of the aggregators.")
     ] = 3,

@@ -58,7 +58,7 @@ def test_cluster_commands_restart_a_cluster(tmp_path):
     try:
         for _ in range(2):
             run_cluster_command(tmp_path, "up")
-            assert get_node_states(tmp_path) == ["ready"] * 4
+            assert get_node_states(tmp_path) == ["ready"] * 6
             process_ids = cluster.get_process_ids()
             run_cluster_command(tmp_path, "up")
             assert cluster.get_process_ids() == process_ids
@@ -67,7 +67,7 @@ def test_cluster_commands_restart_a_cluster(tmp_path):
             assert len(processes) >= 4 + 3
             run_cluster_command(tmp_path, "down")
             assert not any(process.is_running for process in processes)
-            assert get_node_states(tmp_path) == ["stopped"] * 4
+            assert get_node_states(tmp_path) == ["stopped"] * 6
     finally:
         cluster.stop()
     for name in cluster.node_names:
