@@ -303,3 +303,29 @@ def test_import_loads_no_server_code():
 def test_operator_commands_do_not_load_numpy():
     code = "import sys, rookfl.cli.main, rookfl.client, rookfl.cluster.local; print(*sys.modules)"
     assert "numpy" not in subprocess.check_output([sys.executable, "-c", code], text=True).split()
+
+
+async def test_simulated_phones_get_responses_before_during_and_after_timed_polls():
+    arrivals = asyncio.Queue()
+
+    async def hold_response(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        arrivals.put_nowait(release := asyncio.Event())
+        await release.wait()
+        writer.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok")
+
+    # A read timeout polls too, so it must be longer than the test.
+    transport = Network(read_timeout_seconds=600).create_pool(Mock())
+    async with asyncio.timeout(60), serve_tcp(hold_response) as url, transport:
+        for count, batch_size in [(300, 300), (150, 10), (1, 1)]:
+            request = Request("GET", url)
+            tasks = [asyncio.create_task(fetch_response(transport, request)) for _ in range(count)]
+            releases, completions = (
+                [await arrivals.get() for _ in tasks],
+                asyncio.as_completed(tasks),
+            )
+            while releases:
+                for _ in range(batch_size):
+                    releases.pop().set()
+                for _ in range(batch_size):
+                    assert await next(completions) == (200, b"ok")

@@ -5,14 +5,20 @@ import math
 import time
 from collections.abc import Awaitable
 
+from rookfl.simulator.network.poller import POLL_INTERVAL_SECONDS
+
 # The phones that wake up within this time share a timer. Their clocks omit the delay.
 _TICK_SECONDS = 0.004
+# With this many timers, the phones wake up only together with the polls of their sockets.
+_MIN_BUSY_TIMER_COUNT = 48
+_TICKS_PER_POLL = round(POLL_INTERVAL_SECONDS / _TICK_SECONDS)
 
 _waiters: dict[tuple[asyncio.AbstractEventLoop, int], list[asyncio.Future[None]]] = {}
 
 
 def _wait_for_tick(end_time: float) -> asyncio.Future[None]:
-    loop, tick = key = asyncio.get_running_loop(), math.ceil(end_time / _TICK_SECONDS)
+    step = _TICKS_PER_POLL if len(_waiters) >= _MIN_BUSY_TIMER_COUNT else 1
+    loop, tick = key = asyncio.get_running_loop(), step * math.ceil(end_time / _TICK_SECONDS / step)
     if (waiters := _waiters.get(key)) is None:
         waiters = _waiters[key] = []
         loop.call_later(tick * _TICK_SECONDS - time.monotonic(), _end_tick, key)
