@@ -43,7 +43,9 @@ async def apply_portfolio(
     for step in steps:
         if step.is_new and not is_dry_run:
             config = jobs[step.job_id].config
-            status = await client.create_job(step.job_id, config, models.get(step.job_id))
+            status = await client.create_job(
+                step.job_id, config, models.get(step.job_id), portfolio_file.parent
+            )
         elif step.changes and not is_dry_run:
             status = await client.update_config(step.job_id, step.changes)
         if not as_json:
@@ -73,7 +75,7 @@ def _read_models(portfolio_file: Path, jobs: Mapping[str, PortfolioJob]) -> dict
             except (CommandError, InvalidModelError, OSError) as error:
                 raise CommandError(f"{prefix}: initial_model: {error}") from error
             models[job_id] = contents.setdefault(content, content)
-        elif not config.source:
+        elif not (config.source or config.query):
             raise CommandError(f"{prefix}: a new job needs initial_model or a source table")
     return models
 

@@ -35,8 +35,9 @@ def evaluate_model(
     from rookfl.simulator.population import create_population
     from rookfl.simulator.scenario import Scenario
     from rookfl.simulator.scoring import Scorer
-    from rookfl.simulator.text.models import find_architecture
+    from rookfl.simulator.text.models import find_architecture, find_vocabulary
     from rookfl.simulator.workloads import TextWorkload
+    from rookfl.tensors import get_metadata
     from rookfl.tensors.control_variates import split_controls
     from rookfl.tensors.model_import import import_model
 
@@ -46,16 +47,19 @@ def evaluate_model(
         raise typer.BadParameter("--prefix needs a built-in model, and excludes --score")
     score = import_user_function(scoring_function)
     try:
-        model, _ = split_controls(import_model(read_model_file(model_file)))
+        model, _ = split_controls(import_model(content := read_model_file(model_file)))
         architecture = None if score else find_architecture(model)
+        vocabulary = find_vocabulary(architecture, get_metadata(content)) if architecture else None
     except (IncompatibleJobError, ValueError) as error:
         raise CommandError(f"{model_file}: {error}") from error
-    population = create_population(Scenario(), corpus_name, architecture)
+    population = create_population(Scenario(), corpus_name, vocabulary)
     with report_user_errors():
         accuracies = Scorer(population, score).score_model(model)
     accuracy, suggestions = statistics.fmean(accuracies.values()), {}
-    if architecture and corpus_name:
-        suggestions = TextWorkload(architecture, corpus_name).suggest_words(model, prefixes)
+    if architecture and corpus_name and vocabulary:
+        suggestions = TextWorkload(architecture, corpus_name, vocabulary).suggest_words(
+            model, prefixes
+        )
     if as_json:
         result = {"accuracy": accuracy, "accuracies": accuracies, "suggestions": suggestions}
         typer.echo(msgspec.json.encode(result))

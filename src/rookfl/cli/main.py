@@ -17,6 +17,7 @@ from rookfl.cli import (
     model,
     openapi,
     privacy,
+    query,
     rotation,
     simulate,
     sweep,
@@ -64,6 +65,7 @@ app.command("key-holder")(start_key_holder)
 app.add_typer(job.app, name="job")
 app.command("apply")(apply.apply_portfolio)
 app.add_typer(evaluation_app, name="evaluation")
+app.add_typer(query.app, name="query")
 app.add_typer(release.app, name="release")
 app.add_typer(privacy.app, name="privacy")
 app.command("verify")(verify.verify_job)

@@ -20,7 +20,13 @@ from rookfl.cli.common.options import (
     JsonOption,
     resolve_device_connection,
 )
-from rookfl.cli.common.text_options import CorpusOption, TrainOption, add_working_directory
+from rookfl.cli.common.text_options import (
+    CorpusOption,
+    TrainOption,
+    VocabularyOption,
+    add_working_directory,
+    read_vocabulary,
+)
 from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
@@ -38,6 +44,11 @@ def simulate_phones(
             "--job-id", help="The job that the phones train. Repeat it for several. Default: model."
         ),
     ] = None,
+    query_names: Annotated[
+        list[str] | None,
+        typer.Option("--query", help="A query that the phones answer from their text. Repeatable."),
+    ] = None,
+    vocabulary_file: VocabularyOption = None,
     training_function: TrainOption = None,
     corpus_name: CorpusOption = None,
     process_count: Annotated[
@@ -78,21 +89,31 @@ def simulate_phones(
         scenario = msgspec.structs.replace(scenario, training_function=training_function)
     if corpus_name is not None and scenario.deltas != "trained":
         raise CommandError('--corpus excludes deltas = "synthetic"')
+    if vocabulary_file and (job_ids or not (query_names and corpus_name)):
+        raise CommandError("--vocabulary requires --query and --corpus, and excludes --job-id")
     if scenario.training_function:
         add_working_directory()
     indices = None if process_range is None else parse_process_range(process_range, process_count)
     connection = resolve_device_connection(cluster_directory, urls, key_file, ca_file)
-    job_id, *other_job_ids = dict.fromkeys(job_ids or ["model"])
+    job_id, *other_job_ids = dict.fromkeys([*(job_ids or ()), *(query_names or ())] or ["model"])
     if len(other_job_ids) > MAX_OTHER_JOB_COUNT:
-        raise CommandError(f"--job-id may be given at most {MAX_OTHER_JOB_COUNT + 1} times")
+        raise CommandError(
+            f"--job-id and --query may be given at most {MAX_OTHER_JOB_COUNT + 1} times"
+        )
     simulation = Simulation(
         scenario,
         Target(
-            connection.urls, job_id, connection.secret, connection.ca_file, tuple(other_job_ids)
+            connection.urls,
+            job_id,
+            connection.secret,
+            connection.ca_file,
+            tuple(other_job_ids),
+            query_names=tuple(query_names or ()),
         ),
         process_count or min(len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT),
         indices,
         corpus_name,
+        read_vocabulary(vocabulary_file),
     )
     try:
         with manage_child_processes(), contextlib.suppress(KeyboardInterrupt):

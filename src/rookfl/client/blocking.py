@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import inspect
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
@@ -12,12 +12,13 @@ from typing import Any
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.http.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
 from rookfl.client.http.runner import BlockingClient, CallQueue
+from rookfl.client.other_jobs import decline_round
+from rookfl.client.queries import QueryFunction
 from rookfl.client.results import RoundResult
 from rookfl.client.secure.device import SecureDevice
 from rookfl.client.slots import SlotState
-from rookfl.client.training import TrainingFunction, TrainingResult, resolve_future
+from rookfl.client.training import TrainingFunction, resolve_future
 from rookfl.client.training_profile import TrainingProfile
-from rookfl.core.config import TrainingSettings
 from rookfl.protocol.device import Assignment, Missing, ModelVersion, ServedRelease
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.protocol.errors import ProtocolError
@@ -99,13 +100,25 @@ class DeviceClient(BlockingClient):
         return self._client.highest_release
 
     def run_round(
-        self, train: TrainingFunction, other_jobs: Mapping[str, TrainingFunction] | None = None
+        self,
+        train: TrainingFunction,
+        other_jobs: Mapping[str, TrainingFunction] | None = None,
+        queries: Mapping[str, QueryFunction] | None = None,
     ) -> RoundResult:
         """Wait for an assignment and complete it. The functions run on the calling thread."""
         calls = CallQueue()
-        functions = {key: self._wrap_function(f, calls) for key, f in (other_jobs or {}).items()}
-        self._client.other_jobs.set_functions(functions)
+        self._client.other_jobs.set_functions(
+            {key: self._wrap_function(f, calls) for key, f in (other_jobs or {}).items()},
+            {key: self._wrap_function(f, calls) for key, f in (queries or {}).items()},
+        )
         return self._run_coroutine(self._run_new_round(self._wrap_function(train, calls)), calls)
+
+    def run_query(
+        self, get_values: QueryFunction, other_queries: Mapping[str, QueryFunction] | None = None
+    ) -> RoundResult:
+        """Like `run_round`, for a client whose `job_id` is the name of a query."""
+        queries = {**(other_queries or {}), self._client.job_id: get_values}
+        return self.run_round(decline_round, queries=queries)
 
     async def _run_new_round(self, train: TrainingFunction) -> RoundResult:
         while True:
@@ -125,14 +138,14 @@ class DeviceClient(BlockingClient):
                 return not isinstance(await self._client.get_update_status(assignment), Missing)
         return False
 
-    def _wrap_function(self, train: TrainingFunction, calls: CallQueue) -> TrainingFunction:
-        async def call_train(model: Tensors, settings: TrainingSettings) -> TrainingResult | None:
+    def _wrap_function(self, function: Callable[..., Any], calls: CallQueue) -> Callable[..., Any]:
+        async def call_function(*arguments: object) -> object:
             future: Future[Any] = Future()
-            calls.put(functools.partial(resolve_future, future, lambda: train(model, settings)))
-            result: TrainingResult | None = await asyncio.wrap_future(future)
+            calls.put(functools.partial(resolve_future, future, lambda: function(*arguments)))
+            result = await asyncio.wrap_future(future)
             return await result if inspect.isawaitable(result) else result
 
-        return call_train
+        return call_function
 
     def get_latest_version(self) -> ModelVersion:
         return self._run_coroutine(self._client.get_latest_version())

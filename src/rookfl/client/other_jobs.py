@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import TypeGuard
 
+from rookfl.client.queries import QueryFunction
 from rookfl.client.training import TrainingFunction
 from rookfl.client.training_profile import TrainingProfile
 from rookfl.protocol.device import MAX_OTHER_JOB_COUNT
@@ -15,20 +16,29 @@ def decline_round(*_: object) -> None:
 class OtherJobs:
     """An `entry_job_id` argument is that of an invitation or an assignment."""
 
-    __slots__ = ("_main_job_id", "entry_job_ids", "functions", "profiles")
+    __slots__ = ("_main_job_id", "entry_job_ids", "functions", "profiles", "queries")
 
     def __init__(self, main_job_id: str) -> None:
         self._main_job_id = main_job_id
         # Both are by job ID. Each job has its own data, and so its own example count and speed.
         self.functions: dict[str, TrainingFunction] = {}
         self.profiles: dict[str, TrainingProfile] = {}
+        # By name: the queries that the app allows. The main job can be one.
+        self.queries: dict[str, QueryFunction] = {}
         # By key of `routed_round_ids`: the named job through which that round was assigned.
         self.entry_job_ids: dict[str, str] = {}
 
-    def set_functions(self, functions: Mapping[str, TrainingFunction]) -> None:
+    def set_functions(
+        self,
+        functions: Mapping[str, TrainingFunction] | None,
+        queries: Mapping[str, QueryFunction] | None = None,
+    ) -> None:
+        self.queries = dict(queries or {})
+        names = [name for name in self.queries if name != self._main_job_id]
+        functions = {**(functions or {}), **dict.fromkeys(names, decline_round)}
         if len(functions) > MAX_OTHER_JOB_COUNT or self._main_job_id in functions:
             raise ValueError(
-                f"other_jobs has the keys {list(functions)}; "
+                f"other_jobs and queries have the keys {list(functions)}; "
                 f"expected at most {MAX_OTHER_JOB_COUNT}, without job_id {self._main_job_id!r}"
             )
         self.functions = dict(functions)

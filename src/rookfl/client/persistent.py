@@ -15,6 +15,8 @@ from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.http.downloads import Download
 from rookfl.client.http.failover import format_job_path
 from rookfl.client.http.transport import Request, Response, Transport
+from rookfl.client.other_jobs import decline_round
+from rookfl.client.queries import QueryFunction
 from rookfl.client.results import DeviceRefusalError, Outcome, RoundResult
 from rookfl.client.secure.device import SecureDevice
 from rookfl.client.stored_files import StoredFiles
@@ -74,7 +76,10 @@ class PersistentDevice:
     secure: SecureDevice | None = None
 
     async def run_round(
-        self, train: TrainingFunction, other_jobs: Mapping[str, TrainingFunction] | None = None
+        self,
+        train: TrainingFunction,
+        other_jobs: Mapping[str, TrainingFunction] | None = None,
+        queries: Mapping[str, QueryFunction] | None = None,
     ) -> CallResult:
         """Continue the stored round, or check in and complete at most one round.
 
@@ -83,8 +88,15 @@ class PersistentDevice:
         directory = Path(self.storage_directory, format_job_path("{job_id}", self.job_id))
         async with open_state(directory) as state:
             session = _Session(self, directory, state)
-            session.other_jobs.set_functions(other_jobs or {})
+            session.other_jobs.set_functions(other_jobs, queries)
             return await session.run_call(train)
+
+    async def run_query(
+        self, get_values: QueryFunction, other_queries: Mapping[str, QueryFunction] | None = None
+    ) -> CallResult:
+        """Like `run_round`, for a client whose `job_id` is the name of a query."""
+        queries = {**(other_queries or {}), self.job_id: get_values}
+        return await self.run_round(decline_round, queries=queries)
 
 
 class _Session(AsyncDeviceClient):

@@ -15,6 +15,7 @@ from rookfl.coordinator.address_guard import AddressGuard
 from rookfl.coordinator.api.administration import AdministrationRoutes
 from rookfl.coordinator.api.metrics import create_metrics_routes
 from rookfl.coordinator.api.portfolio import PortfolioPlanner
+from rookfl.coordinator.api.queries import create_query_routes
 from rookfl.coordinator.api.restore import RestoreRoutes
 from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.dashboard.history import VersionHistory
@@ -121,6 +122,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             *RestoreRoutes(runtime, coordinator.replicator).create_routes(),
             *create_access_routes(runtime.view),
             *create_metrics_routes(runtime.view, coordinator.replicator),
+            *create_query_routes(runtime.view, coordinator.replicator),
             *monitoring.create_routes(),
         ]
         async with (

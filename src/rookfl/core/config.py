@@ -23,6 +23,7 @@ from rookfl.core.settings.optimizer import PluginConfig as PluginConfig
 from rookfl.core.settings.optimizer import WhitenedConfig as WhitenedConfig
 from rookfl.core.settings.optimizer import YogiConfig as YogiConfig
 from rookfl.core.settings.privacy import PrivacyConfig, resolve_whitened_config
+from rookfl.core.settings.query import QueryConfig as QueryConfig
 from rookfl.core.settings.retention import RetentionConfig as RetentionConfig
 from rookfl.core.settings.secure import SecureAggregationConfig as SecureAggregationConfig
 from rookfl.core.settings.source import SourceConfig as SourceConfig
@@ -65,6 +66,7 @@ _DEFAULT_QUORUM = 3000
 _MIN_FULLY_SAMPLED_QUORUM = 300
 _FORMAT_5_WHOLE_UPDATE_COUNT = 187.5
 _MIN_ROW_FRACTION = 1 / 16
+_MAX_AUDIT_SECONDS = 365 * 86_400
 # This is below the norm of any useful update, so every device uses its whole share of the budget.
 _PRIVATE_CLIP_NORM = 1e-6
 
@@ -94,6 +96,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     selection_timeout_seconds: Seconds = 30.0
     targeting: TargetingConfig | None = None
     source: SourceConfig | None = None
+    query: QueryConfig | None = None
     # If false, only the invited devices learn the digest of a model that is not released.
     serves_latest: bool = True
 
@@ -152,7 +155,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     # Deletes old models, which otherwise fill a disk in weeks. It is off because nothing published
     # is deleted unasked. Set it for any job without a `max_version` (journal/retention.md).
     retention: RetentionConfig | None = None
-    privacy_audit_seconds: Annotated[float, Meta(ge=0, le=365 * 86_400)] = 3600.0
+    privacy_audit_seconds: Annotated[float, Meta(ge=0, le=_MAX_AUDIT_SECONDS)] = 3600.0
 
     # Below `FORMAT_VERSION` in an earlier release's manifests, and until a job is upgraded.
     format_version: int = FORMAT_VERSION
@@ -195,6 +198,8 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
             self._check_privacy(self.privacy)
 
     def _resolve_defaults(self) -> None:
+        if self.query:
+            self._apply_query_settings(self.query)
         privacy = self.privacy
         defaults = {
             "quorum": compute_default_quorum(self.cohort_size),
@@ -209,6 +214,36 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
                 structs.force_setattr(self, key, value)
         if isinstance(optimizer := self.optimizer, WhitenedConfig):
             structs.force_setattr(self, "optimizer", resolve_whitened_config(optimizer, privacy))
+
+    def _apply_query_settings(self, query: QueryConfig) -> None:
+        """A query is always masked and private, and has no use for the settings of a model."""
+        if self.privacy not in (None, query.privacy):
+            raise ValueError("a query's budget is query.epsilon and query.delta, which are fixed")
+        if (
+            self.source
+            or self.max_version
+            or self.population_shares
+            or (self.targeting and self.targeting.entry_job)
+        ):
+            raise ValueError(
+                "query excludes source, max_version, population_shares and targeting.entry_job"
+            )
+        settings = {
+            "privacy": query.privacy,
+            "secure_aggregation": SecureAggregationConfig(slice_count=1),
+            "max_example_count": 1,
+            "metrics": {},
+            # A round has no time budget, so only the end of the arrivals closes it early.
+            "close_tail_fraction": min(self.close_tail_fraction, 0.05),
+            "regression_guard": "off",
+            "download_encoding": "float32",
+            # An operator reads the result first.
+            "serves_latest": False,
+            # The stored sums have their noise, and only they make the result verifiable.
+            "privacy_audit_seconds": float(_MAX_AUDIT_SECONDS),
+        }
+        for key, value in settings.items():
+            structs.force_setattr(self, key, value)
 
     def _check_privacy(self, privacy: PrivacyConfig) -> None:
         if isinstance(self.optimizer, AdaptiveConfig):

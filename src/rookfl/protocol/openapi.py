@@ -11,7 +11,9 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import Manifest, VersionRecord
 from rookfl.core.records.outliers import OutlierCause
 from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.queries import QueryResult
 from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.settings.source import FILE_PART_NAMES
 from rookfl.protocol import access, device, metrics, operator, portfolio
 from rookfl.protocol import administration as admin
 from rookfl.protocol.errors import ErrorCode, ErrorReply
@@ -129,6 +131,7 @@ _OPERATOR_OPERATIONS = [
     _Operation("listJobs", "get", operator.JOBS_PATH, list[JobStatus]),
     _Operation("createJob", "put", operator.JOB_PATH, JobStatus, JobConfig),
     _Operation("getJob", "get", operator.JOB_PATH, JobStatus),
+    _Operation("getQueryResult", "get", operator.QUERY_RESULT_PATH, QueryResult),
     _Operation("updateConfig", "patch", operator.CONFIG_PATH, JobStatus, Json, _KEY),
     _Operation(
         "planPortfolio", "post", portfolio.PLAN_PATH, list[portfolio.JobChange], portfolio.Portfolio
@@ -248,7 +251,10 @@ def _describe_operation(operation: _Operation, tag: str, schemas: Mapping[Any, J
         if message_type is bytes:
             return {"application/octet-stream": {"schema": _BINARY}}
         if message_type is JobConfig:
-            parts = {"config": schemas[JobConfig], "model": _BINARY}
+            parts = {
+                "config": schemas[JobConfig],
+                **dict.fromkeys(["model", *FILE_PART_NAMES], _BINARY),
+            }
             form = {"type": "object", "properties": parts, "required": ["config"]}
             return {"multipart/form-data": {"schema": form}}
         return {"application/json": {"schema": schemas[message_type]}}

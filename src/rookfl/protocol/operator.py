@@ -37,6 +37,7 @@ RELEASES_PATH = "/v1/jobs/{job_id}/releases"
 ROLLOUT_PATH = "/v1/jobs/{job_id}/releases/rollout"
 WITHDRAW_PATH = "/v1/jobs/{job_id}/releases/withdraw"
 ROUNDS_PATH = "/v1/jobs/{job_id}/rounds"
+QUERY_RESULT_PATH = "/v1/jobs/{job_id}/result"
 VERSION_PATH = "/v1/jobs/{job_id}/versions/{version}"
 BLOB_PATH = "/v1/jobs/{job_id}/versions/{version}/blobs/{digest}"
 

@@ -23,6 +23,7 @@ _VIEWER_PATHS = (
     operator.JOBS_PATH,
     operator.JOB_PATH,
     operator.ROUNDS_PATH,
+    operator.QUERY_RESULT_PATH,
     operator.VERSION_PATH,
     # `DISCLOSURES` applies too.
     operator.BLOB_PATH,

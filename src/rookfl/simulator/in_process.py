@@ -20,7 +20,7 @@ from rookfl.simulator.model import check_model, parse_sgd_settings
 from rookfl.simulator.population import create_population
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.scoring import Scorer, ScoringFunction
-from rookfl.simulator.text.models import find_architecture
+from rookfl.simulator.text.models import find_architecture, find_vocabulary
 from rookfl.simulator.trainers import Trainer, UserFunction, import_function
 from rookfl.simulator.virtual.fleet import Fleet, FleetTask, seed_global_generators
 from rookfl.simulator.virtual.job import Attempt
@@ -99,6 +99,8 @@ class JobRun:
         corpus: str | None = None,
     ) -> None:
         config = config if isinstance(config, JobConfig) else convert_job_config(config)
+        if config.query:
+            raise ConfigError("a query needs a cluster; use `rookfl simulate --query`")
         self.version_count = _count_versions(config)
         scenario = scenario or Scenario()
         scenario = scenario if seed is None else structs.replace(scenario, seed=seed)
@@ -108,14 +110,15 @@ class JobRun:
             raise ConfigError("data_by_user needs a training function, and excludes corpus")
         content = _encode_model(model)
         tensors = import_model(content)
-        architecture = None
+        architecture = vocabulary = None
         if not train:
             parse_sgd_settings(config.assigned_training)
             if corpus:
                 architecture = find_architecture(tensors)
+                vocabulary = find_vocabulary(architecture, get_metadata(content))
             else:
                 check_model(tensors)
-        population = create_population(scenario, corpus, architecture)
+        population = create_population(scenario, corpus, vocabulary)
         self._fleet = Fleet(population, config, data_by_user)
         if self._fleet.size < config.cohort_size:
             raise ConfigError(

@@ -21,8 +21,7 @@ from rookfl.simulator.scenario import (
 )
 
 if TYPE_CHECKING:
-    from rookfl.simulator.text.corpus import Corpus
-    from rookfl.simulator.text.models import Architecture
+    from rookfl.simulator.text.corpus import Corpus, Vocabulary
 
 _LINK_CLASS_BOUNDS_MBIT_PER_SECOND = (2, 5, 12)
 # A phone derives its link class from a noisy measurement of its link quality.
@@ -217,13 +216,13 @@ class Population:
 
 
 def create_population(
-    scenario: Scenario, corpus_name: str | None, architecture: "Architecture | None"
+    scenario: Scenario, corpus_name: str | None, vocabulary: "Vocabulary | None"
 ) -> Population:
-    """A corpus has the vocabulary of the built-in `architecture`, or else all its words."""
+    """A corpus has the `vocabulary` of a built-in model, or else all its words."""
     from rookfl.simulator.text.corpus import FULL_VOCABULARY_SIZE, load_corpus
 
-    size = architecture.vocabulary_size if architecture else FULL_VOCABULARY_SIZE
-    return Population(scenario, load_corpus(corpus_name, size) if corpus_name else None)
+    vocabulary = vocabulary or FULL_VOCABULARY_SIZE
+    return Population(scenario, load_corpus(corpus_name, vocabulary) if corpus_name else None)
 
 
 def _draw_early_phase(config: DropoutConfig, random: Random) -> EarlyPhase | None:

@@ -17,11 +17,11 @@ from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.model import IncompatibleJobError
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.text.corpus import FULL_VOCABULARY_SIZE, Corpus, load_corpus
-from rookfl.simulator.text.models import find_architecture
+from rookfl.simulator.text.corpus import FULL_VOCABULARY_SIZE, Corpus, Vocabulary, load_corpus
+from rookfl.simulator.text.models import ARCHITECTURES, find_architecture, find_vocabulary
 from rookfl.system.process.file_limit import raise_file_limit
 from rookfl.system.process.memory import create_allocator_environment
-from rookfl.tensors import decode_tensors
+from rookfl.tensors import InvalidModelError, decode_tensors, get_metadata
 from rookfl.tensors.control_variates import split_controls
 
 _STOP_TIMEOUT_SECONDS = 20.0
@@ -46,6 +46,7 @@ class Simulation:
 
     Machines that use the same `scenario` and `process_count` with disjoint `process_indices`
     simulate one population together. `corpus_name` selects real text, as in `load_corpus`.
+    `vocabulary` is that of phones that only answer queries.
     """
 
     def __init__(
@@ -55,7 +56,9 @@ class Simulation:
         process_count: int,
         process_indices: range | None = None,
         corpus_name: str | None = None,
+        vocabulary: Vocabulary = (),
     ) -> None:
+        self._vocabulary = vocabulary or ARCHITECTURES["lstm-small"].vocabulary_size
         self._scenario = scenario
         self._corpus_name = corpus_name
         self._target = target
@@ -96,11 +99,13 @@ class Simulation:
 
     async def _prepare_job(self) -> Corpus | None:
         """Report a wrong URL, key, job ID, model or corpus before any process starts."""
+        if self._target.job_id in self._target.query_names:
+            return load_corpus(self._corpus_name, self._vocabulary) if self._corpus_name else None
         async with HttpTransport(self._target.ca_file) as transport:
             phone = Population(self._scenario).derive_phone(0)
             client = self._target.create_client(phone, transport)
             version = await client.get_latest_version()
-            for job_id in self._target.other_job_ids:
+            for job_id in set(self._target.other_job_ids) - set(self._target.query_names):
                 other = replace(self._target, job_id=job_id).create_client(phone, transport)
                 await other.get_latest_version()
             if self._corpus_name is None:
@@ -110,9 +115,10 @@ class Simulation:
             content = await client.download_model(version)
         try:
             architecture = find_architecture(split_controls(decode_tensors(content))[0])
-        except IncompatibleJobError as error:
+            vocabulary = find_vocabulary(architecture, get_metadata(content))
+        except (IncompatibleJobError, InvalidModelError) as error:
             raise SimulationError(str(error)) from error
-        corpus = load_corpus(self._corpus_name, architecture.vocabulary_size)
+        corpus = load_corpus(self._corpus_name, vocabulary)
         # Otherwise every process would compile the kernels during the first round.
         await asyncio.to_thread(architecture.compile_kernels)
         return corpus

@@ -3,7 +3,7 @@
 from rookfl.simulator import model as next_word
 from rookfl.simulator.language import Language
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.text.corpus import load_corpus
+from rookfl.simulator.text.corpus import Vocabulary, load_corpus
 from rookfl.simulator.text.models import Architecture
 from rookfl.tensors import Tensors, flatten_tensors
 
@@ -24,10 +24,12 @@ class SyntheticWorkload:
 
 
 class TextWorkload:
-    def __init__(self, architecture: Architecture, corpus_name: str) -> None:
+    def __init__(
+        self, architecture: Architecture, corpus_name: str, vocabulary: Vocabulary = ()
+    ) -> None:
         self.architecture = architecture
         self.corpus_name = corpus_name
-        self.corpus = load_corpus(corpus_name, architecture.vocabulary_size)
+        self.corpus = load_corpus(corpus_name, vocabulary or architecture.vocabulary_size)
 
     def create_model(self, seed: int) -> Tensors:
         return self.architecture.create_model(seed)

@@ -1,5 +1,6 @@
-"""Extension of a model to a larger vocabulary."""
+"""A model's word list, and the change of its rows to another vocabulary."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -7,16 +8,61 @@ import numpy as np
 from rookfl.tensors import (
     MAX_MODEL_BYTES,
     InvalidModelError,
+    Metadata,
     Tensors,
     is_float_tensor,
     matches_any_pattern,
 )
 
+# In a model's metadata: the text of its vocabulary file.
+VOCABULARY_KEY = "rookfl.vocabulary.v1"
+MAX_VOCABULARY_BYTES = 8 * 2**20
+
+
+def parse_vocabulary(content: bytes, name: str) -> list[str]:
+    """Return the lines of a UTF-8 file, one per row of the model. Raises `InvalidModelError`."""
+    if len(content) > MAX_VOCABULARY_BYTES:
+        raise InvalidModelError(f"{name} exceeds the limit of {MAX_VOCABULARY_BYTES} bytes")
+    try:
+        text = content.decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise InvalidModelError(f"{name} is not UTF-8: {error}") from error
+    # `splitlines` would also split at characters that a token may have.
+    words = text.replace("\r\n", "\n").removesuffix("\n").split("\n")
+    if "" in words:
+        raise InvalidModelError(f"line {words.index('') + 1} of {name} is empty; expected a word")
+    if (repeated := Counter(words).most_common(1)[0])[1] > 1:
+        raise InvalidModelError(f"{name} has the word {repeated[0][:80]!r} more than once")
+    return words
+
+
+def format_vocabulary(words: Sequence[str]) -> str:
+    return "".join(f"{word}\n" for word in words)
+
+
+def get_vocabulary(metadata: Metadata) -> list[str] | None:
+    """Raises `InvalidModelError`."""
+    text = metadata.get(VOCABULARY_KEY)
+    return None if text is None else parse_vocabulary(text.encode(), VOCABULARY_KEY)
+
+
+def remap_vocabulary(
+    model: Tensors, old_words: Sequence[str], new_words: Sequence[str], patterns: Sequence[str]
+) -> Tensors:
+    """Like `extend_vocabulary`. Each old word keeps its values, at its new index."""
+    indices = {word: index for index, word in enumerate(old_words)}
+    if indices.keys().isdisjoint(new_words):
+        raise InvalidModelError("the old and the new vocabulary have no common word")
+    rows = [indices.get(word, len(old_words)) for word in new_words]
+    return extend_vocabulary(model, len(old_words), len(new_words), patterns, rows)
+
 
 def extend_vocabulary(
-    model: Tensors, old_size: int, new_size: int, patterns: Sequence[str]
+    model: Tensors, old_size: int, new_size: int, patterns: Sequence[str], rows: Sequence[int] = ()
 ) -> Tensors:
     """Extend the axis of length `old_size` in each tensor that matches one of `patterns`.
+
+    `rows` has the old index of each row, or `old_size` for a new one. By default those come last.
 
     A new row is the mean of the old ones, so a new token's logit is the mean logit. By Jensen's
     inequality the new tokens then get at most 1 - old_size / new_size of any prediction.
@@ -48,5 +94,6 @@ def extend_vocabulary(
         axis = tensor.shape.index(old_size)
         mean = tensor.mean(axis, dtype=np.float64, keepdims=True).astype(tensor.dtype)
         row = mean if is_float_tensor(tensor) else np.zeros_like(mean)
-        extended[name] = np.concatenate([tensor, row.repeat(new_size - old_size, axis)], axis)
+        indices = rows or np.minimum(np.arange(new_size), old_size)
+        extended[name] = np.concatenate([tensor, row], axis).take(indices, axis)
     return extended

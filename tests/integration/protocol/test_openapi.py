@@ -160,6 +160,8 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     await client.plan_portfolio({f"{job_id}-new": create_config(2, 1)})
     await client.list_metrics(job_id)
     await client.get_parent_metrics(job_id, 1)
+    with pytest.raises(RefusalError, match="is no query"):
+        await client.get_query_result(job_id)
     await client.create_operator(job_id, "viewer")
     await client.revoke_operator(job_id)
     await client.list_operators()

@@ -62,7 +62,10 @@ def test_relative_links_and_anchors_resolve():
 @pytest.mark.parametrize(
     ("config_type", "page_names"),
     [
-        (JobConfig, ["configuration.md", "optimizers.md", "privacy.md", "targeting.md"]),
+        (
+            JobConfig,
+            ["configuration.md", "optimizers.md", "privacy.md", "queries.md", "targeting.md"],
+        ),
         (AggregatorConfig, ["operations.md"]),
         (CoordinatorConfig, ["operations.md"]),
         (KeyHolderConfig, ["key-holders.md"]),

@@ -16,10 +16,14 @@ from rookfl.tensors import flatten_tensors, split_vector
 from testkit.torch_text_models import compute_reference_loss
 
 
-@pytest.mark.parametrize("preset", ARCHITECTURES)
-def test_local_training_matches_pytorch(preset):
+@pytest.mark.parametrize(
+    ("preset", "vocabulary_size"),
+    [*((name, None) for name in ARCHITECTURES), ("lstm-small", 33), ("transformer-small", 47)],
+)
+def test_local_training_matches_pytorch(preset, vocabulary_size):
     torch.set_num_threads(1)
     architecture, generator = ARCHITECTURES[preset], np.random.default_rng(1)
+    architecture = architecture.resize_vocabulary(vocabulary_size or architecture.vocabulary_size)
     model = architecture.create_model(1)
     for tensor in model.values():
         tensor += generator.normal(0, 0.1, tensor.shape)

@@ -14,6 +14,9 @@ from rookfl.protocol.errors import ErrorCode, RefusalError
 
 def restrict_check_in(job: Job | None, request: CheckIn) -> CheckIn:
     """An app that cannot mask its scores is not invited to a secure job's evaluation."""
+    if job and job.config.query:
+        # A prefetch of its small state would only delay the round.
+        return structs.replace(request, can_prefetch=False)
     if job and job.is_secure and MASKED_SCORES_ENCODING not in request.encodings:
         return structs.replace(request, can_evaluate=False)
     return request

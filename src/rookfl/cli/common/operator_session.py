@@ -119,8 +119,9 @@ def run_operation(
 async def resolve_job_id(client: "OperatorClient", job_id: str | None) -> str:
     if job_id is not None:
         return job_id
-    # The jobs that hold evaluated model files are never implied.
+    # The jobs that hold evaluated model files are never implied, nor a query beside a model.
     jobs = await client.list_jobs()
+    jobs = [job for job in jobs if not job.config.query] or jobs
     job_ids = [job.job_id for job in jobs if not re.fullmatch(FILE_JOB_PATTERN, job.job_id)]
     if not job_ids:
         raise CommandError("the cluster has no job; create one with `rookfl job create`")

@@ -45,6 +45,12 @@ ScoreOption = Annotated[
         "With --corpus, FUNCTION(model, windows) returns that of one source.",
     ),
 ]
+VocabularyOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--vocabulary", help="A file with a word per line, starting with . and <unknown>."
+    ),
+]
 
 
 @contextlib.contextmanager
@@ -72,6 +78,13 @@ def import_user_function(name: str | None) -> Callable[..., Any] | None:
     add_working_directory()
     with report_user_errors():
         return import_function(name)
+
+
+def read_vocabulary(path: Path | None) -> tuple[str, ...]:
+    from rookfl.tensors.vocabulary import parse_vocabulary
+
+    with report_user_errors():
+        return tuple(parse_vocabulary(path.read_bytes(), str(path))) if path else ()
 
 
 def print_suggestions(suggestions: dict[str, list[str]]) -> None:

@@ -51,12 +51,15 @@ async def create_job(
 
     table = read_table(config_file) if config_file else {}
     config = convert_job_config(table, str(config_file))
+    if config.query:
+        raise typer.BadParameter("--config has a query table; use `rookfl query create`")
     if (model_file is None) == (config.source is None):
         raise typer.BadParameter("expected either --model, or a source table in --config")
     if model_file is None:
         if job_id is None:
             raise typer.BadParameter("a job with a source table needs --job-id")
-        job = await client.create_job(job_id, config)
+        assert config_file
+        job = await client.create_job(job_id, config, directory=config_file.parent)
         _print_warnings(list_warnings(config, job.latest.model_size))
     else:
         content = read_initial_model(model_file, config, "averaged_tensors" in table)

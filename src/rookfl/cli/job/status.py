@@ -126,7 +126,7 @@ async def wait_for_version(
             progress.update(
                 task,
                 completed=get_index(status.latest.version),
-                description=_format_state(status),
+                description=format_state(status),
                 estimate=format_estimate(status, version),
             )
 
@@ -161,7 +161,7 @@ def print_job(job: JobStatus, as_json: bool) -> None:
         print(f"Targets  {escape_line(describe_targeting(targeting))}")
     if job.config.source:
         print(f"Source   {escape_line(describe_source(job.config.source))}")
-    print(f"State    {_format_state(job)}")
+    print(f"State    {format_state(job)}")
     if regression := job.regression:
         print(f"Alert    regression: {escape_line(str(regression))}")
         print(
@@ -239,7 +239,7 @@ def _format_exhaustion(disk: DiskForecast) -> str:
     return f"a coordinator's disk will be full in {duration}"
 
 
-def _format_state(job: JobStatus) -> str:
+def format_state(job: JobStatus) -> str:
     if job.blocked_reason:
         reason = escape_line(job.blocked_reason)
         return f"{'paused; ' if job.state == 'paused' else ''}blocked: {reason}"

@@ -6,6 +6,8 @@ from collections.abc import Mapping
 from rookfl.client.device.check_in import DeviceCheckIns
 from rookfl.client.device.releases import DeviceReleases
 from rookfl.client.device.uploads import DeviceUploads
+from rookfl.client.other_jobs import decline_round
+from rookfl.client.queries import QueryFunction, compute_answer
 from rookfl.client.results import UNSAFE_ASSIGNMENT, DeviceRefusalError, RoundResult
 from rookfl.client.scoring import compute_scores
 from rookfl.client.training import TrainingFunction, Update, compute_update
@@ -21,14 +23,27 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
     """
 
     async def run_round(
-        self, train: TrainingFunction, other_jobs: Mapping[str, TrainingFunction] | None = None
+        self,
+        train: TrainingFunction,
+        other_jobs: Mapping[str, TrainingFunction] | None = None,
+        queries: Mapping[str, QueryFunction] | None = None,
     ) -> RoundResult:
-        """Wait for an assignment and complete it. `other_jobs` has functions by further job ID."""
-        self.other_jobs.set_functions(other_jobs or {})
+        """Wait for an assignment and complete it. `other_jobs` has functions by further job ID.
+
+        The device answers only the `queries` that it names, with the values from their functions.
+        """
+        self.other_jobs.set_functions(other_jobs, queries)
         assignment = await self.wait_for_assignment(
             can_evaluate=True, can_prefetch=self._can_prefetch, train=train, renews_lease=True
         )
         return await self.complete_assignment(assignment, train)
+
+    async def run_query(
+        self, get_values: QueryFunction, other_queries: Mapping[str, QueryFunction] | None = None
+    ) -> RoundResult:
+        """Like `run_round`, for a client whose `job_id` is the name of a query."""
+        queries = {**(other_queries or {}), self.job_id: get_values}
+        return await self.run_round(decline_round, queries=queries)
 
     async def complete_assignment(
         self, assignment: Assignment, train: TrainingFunction
@@ -48,7 +63,9 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
         except ProtocolError as error:
             return await self.decline_assignment(assignment, error)
         try:
-            if assignment.evaluated_models:
+            if get_values := self.other_jobs.queries.get(assignment.job_id):
+                update = await compute_answer(get_values, contents[0], assignment)
+            elif assignment.evaluated_models:
                 update = await compute_scores(train, contents, assignment)
             else:
                 update = await self._train_model(train, contents[0], assignment)
@@ -66,7 +83,7 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
     def check_assignment(self, assignment: Assignment) -> None:
         """Raise `RefusalError` if the assignment's secure aggregation, or its lack, is unsafe."""
         if self._secure:
-            self._secure.check_assignment(assignment)
+            self._secure.check_assignment(assignment, assignment.job_id in self.other_jobs.queries)
         elif assignment.secure:
             message = f"job {assignment.job_id!r} uses secure aggregation, and secure is not set"
             raise DeviceRefusalError(UNSAFE_ASSIGNMENT, message)

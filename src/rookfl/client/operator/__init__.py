@@ -5,6 +5,7 @@ import contextlib
 import logging
 import re
 from collections.abc import AsyncIterator, Callable, Mapping
+from pathlib import Path
 from urllib.parse import urlencode
 
 import aiohttp
@@ -20,6 +21,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_requested_config
 from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.queries import QueryResult
 from rookfl.core.records.releases import Gate, get_gate_baseline, list_gate_baselines
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import operator as wire
@@ -44,15 +46,25 @@ class OperatorClient(VersionMethods, AdministrationMethods):
     """Methods raise `RefusalError`, or `RetryableError` after `retry_timeout_seconds`."""
 
     async def create_job(
-        self, job_id: str, config: JobConfig, model_content: bytes | None = None
+        self,
+        job_id: str,
+        config: JobConfig,
+        model_content: bytes | None = None,
+        directory: Path | str = ".",
     ) -> JobStatus:
-        """Start training the safetensors model, or `config.source`. A repetition has no effect."""
+        """Start the safetensors model, `config.source` or `config.query`. It can be repeated.
+
+        The paths in `config.source` are relative to `directory`.
+        """
         path = format_job_path(wire.JOB_PATH, job_id)
         form = aiohttp.FormData()
         config_content = encode_request(export_requested_config(config))
         form.add_field("config", config_content, filename="config.json")
         if model_content is not None:
             form.add_field("model", model_content, filename="model.safetensors")
+        for name, file_name in config.source.files.items() if config.source else ():
+            content = await asyncio.to_thread(Path(directory, file_name).read_bytes)
+            form.add_field(name, content, filename=f"{name}.txt")
         payload = form()
         headers = {"Content-Type": payload.content_type}
         return await self._fetch_status("PUT", path, headers, await payload.as_bytes())
@@ -208,6 +220,13 @@ class OperatorClient(VersionMethods, AdministrationMethods):
             raise TimeoutError(obstacle) from None
         finally:
             task.cancel()
+
+    async def get_query_result(self, job_id: str, wait_seconds: float = 0) -> QueryResult:
+        """Raises `RefusalError`, with the reason, if there is no result after `wait_seconds`."""
+        if wait_seconds and (query := (await self.get_job(job_id)).config.query):
+            with contextlib.suppress(TimeoutError):
+                await self.wait_for_version(job_id, len(query.stages), wait_seconds)
+        return await self._get_message(format_job_path(wire.QUERY_RESULT_PATH, job_id), QueryResult)
 
     async def list_rounds(
         self,

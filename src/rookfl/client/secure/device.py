@@ -13,7 +13,9 @@ from rookfl.client.training import Update
 from rookfl.core.devices.work_plan import find_changed_setting
 from rookfl.core.masking.descriptor import HOLDER_COUNT, MaskingError, PinnedKeys
 from rookfl.core.masking.endorsements import ListedUpdate
+from rookfl.core.secure.answers import AnswerPlan, decode_answer_plan
 from rookfl.core.secure.parameters import EncodingParameters, decode_parameters
+from rookfl.core.secure.plans import decode_task_plan
 from rookfl.core.secure.scores import ScorePlan, decode_score_plan, hash_scored_model
 from rookfl.protocol.device import SCORES_UPDATE_ID, Assignment, SecureAssignment
 from rookfl.protocol.secure.reports import create_report
@@ -21,6 +23,8 @@ from rookfl.system.durable_files import replace_file
 
 # By holder index: a public key in hexadecimal, or several during a rotation.
 HolderKeys = Sequence[str | Sequence[str]]
+
+_Plan = EncodingParameters | ScorePlan | AnswerPlan
 
 _KEY_SIZE = 32
 
@@ -43,13 +47,18 @@ class SecureDevice:
         """The backend puts it into the `cnf` claim of the device's token."""
         return self._private_key.public_key().public_bytes_raw()
 
-    def check_assignment(self, assignment: Assignment) -> None:
-        """Raise `RefusalError` unless the device may train for `assignment`."""
+    def check_assignment(self, assignment: Assignment, is_query: bool = False) -> None:
+        """Raise `RefusalError` unless the device may train for `assignment`, or else answer it."""
         if assignment.secure is None:
             self.check_plain_upload(assignment)
             return
         try:
-            self._verify_descriptor(assignment, assignment.secure)
+            if (
+                isinstance(self._verify_descriptor(assignment, assignment.secure), AnswerPlan)
+                != is_query
+            ):
+                cause = "is no query" if is_query else "is a query that the app has not allowed"
+                raise MaskingError(f"job {assignment.job_id!r} {cause}")
             if not assignment.evaluated_models:
                 self._history.check_attempt(assignment.secure.descriptor)
         except MaskingError as error:
@@ -88,10 +97,10 @@ class SecureDevice:
             raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error
         return Update(content, update.example_count)
 
-    def _verify_descriptor(self, assignment: Assignment, secure: SecureAssignment) -> None:
+    def _verify_descriptor(self, assignment: Assignment, secure: SecureAssignment) -> _Plan:
         attempt, model = secure.descriptor.attempt, assignment.model
         signed = attempt.job_id, attempt.round_id, attempt.base_version, attempt.base_digest
-        plan: EncodingParameters | ScorePlan
+        plan: _Plan
         if digests := tuple(hash_scored_model(item.digest) for item in assignment.evaluated_models):
             plan, digest, frozen_names = (
                 decode_score_plan(secure.descriptor),
@@ -102,6 +111,11 @@ class SecureDevice:
                 raise MaskingError("evaluated_models differs from the descriptor's")
         elif secure.is_summed:
             raise MaskingError("the device is in an earlier sum of the same model")
+        elif decode_task_plan(secure.descriptor).task == "query":
+            plan, digest, frozen_names = decode_answer_plan(secure.descriptor), model.digest, set()
+            # The file has the question, so a copy would let servers ask this device another one.
+            if assignment.quantized_model:
+                raise MaskingError("the assignment of a query has a quantized_model")
         else:
             plan = decode_parameters(secure.descriptor)
             digest, frozen_names = model.digest, set(plan.frozen_tensors)
@@ -111,7 +125,9 @@ class SecureDevice:
         if secure.slice_index >= (count := secure.descriptor.slice_count):
             raise MaskingError(f"slice_index is {secure.slice_index}; slice_count is {count}")
         secure.descriptor.verify_keys(self._pinned_keys)
-        _check_settings(assignment, plan, frozen_names)
+        if not isinstance(plan, AnswerPlan):
+            _check_settings(assignment, plan, frozen_names)
+        return plan
 
 
 def _check_settings(

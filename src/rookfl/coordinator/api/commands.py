@@ -25,6 +25,7 @@ from rookfl.coordinator.api.settings_checks import (
     change_settings,
     check_cluster_support,
     check_new_job,
+    refuse_query,
     refuse_stopped_job,
 )
 from rookfl.coordinator.api.sources import check_live_settings
@@ -118,6 +119,12 @@ class JobCommands:
                 set_initial_spacing, publication.record, publication.blobs
             )
             tombstone, expected = await read_tombstone(self._view.store, job_id)
+            if config.query and tombstone.last_version:
+                raise RefusalError(
+                    ErrorCode.JOB_EXISTS,
+                    f"a deleted job has spent the privacy budget of the ID {job_id!r}, which is "
+                    "never refunded; create the query with another name",
+                )
             now = self._view.clock.get_time()
             record = transitions.set_publication_time(record, self._view.get_unix_time())
             job = transitions.create_job(job_id, secrets.token_hex(16), config, record, now)
@@ -150,6 +157,11 @@ class JobCommands:
                 "a coordinator restarted, or a job's targeting changed, meanwhile"
             )
         job = snapshot.jobs[job_id]
+        if job.config.query and job.config.query != config.query:
+            message = (
+                f"query {job_id!r} exists with other settings, and has one budget; use another name"
+            )
+            raise RefusalError(ErrorCode.JOB_EXISTS, message)
         digest = publication.record.model_digest
         if not has_model_metadata(job.config):
             digest = compute_digest(encode_tensors(decode_tensors(publication.blobs[digest])))
@@ -213,6 +225,7 @@ class JobCommands:
         job, command = await self._view.read_job(job_id), identify_command(key, "rollback", version)
         if await self.is_applied(job, command):
             return
+        refuse_query(job)
         refuse_stopped_job(job)
         restored = await self._replicator.versions.read_version(job, version)
         if restored.is_lost:

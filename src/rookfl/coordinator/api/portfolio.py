@@ -93,7 +93,7 @@ class PortfolioPlanner:
         await self._coordinator.commands.check_optimizer(config)
         if source := config.source:
             view, replicator = self._coordinator.view, self._coordinator.replicator
-            _, model, metadata, *_ = await load_source_model(view, replicator, config, source)
+            _, model, metadata, *_ = await load_source_model(view, replicator, config, source, {})
             await asyncio.to_thread(create_initial_version, job_id, config, model, metadata)
 
 

@@ -11,7 +11,11 @@ import aiohttp
 from aiohttp import web
 
 from rookfl.coordinator.api.settings_checks import MAX_CONFIG_SIZE
-from rookfl.coordinator.api.sources import check_live_settings, load_source_model
+from rookfl.coordinator.api.sources import (
+    check_live_settings,
+    check_live_vocabulary,
+    load_source_model,
+)
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.routes import OPERATOR_KEY, ROLE_KEY
 from rookfl.coordinator.dashboard.summaries import summarize_jobs
@@ -22,6 +26,8 @@ from rookfl.core.records.migrations import export_record
 from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import get_node_name
+from rookfl.core.settings.source import FILE_PART_NAMES
+from rookfl.core.versions.query_versions import create_query_model
 from rookfl.node.http import create_json_response
 from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.node.listener import parse_integer
@@ -42,6 +48,8 @@ from rookfl.tensors.model_import import check_file_name, import_model
 
 # A float64 model is twice the size of its float32 copy.
 MAX_REQUEST_SIZE = 2 * MAX_MODEL_BYTES + 2**24
+
+_PART_NAMES = "config", "model", *FILE_PART_NAMES
 
 Message = TypeVar("Message")
 
@@ -130,11 +138,16 @@ class OperatorRoutes:
         table = decode_message(parts["config"], dict[str, Any], "config")
         try:
             config = convert_job_config(table, "config is invalid")
-            if ("model" in parts) == (config.source is not None):
+            if ("model" in parts) == bool(config.source or config.query):
                 raise ConfigError(
-                    "expected the parts config and model, or only a config with source"
+                    "expected the parts config and model, or only a config with source or query"
                 )
-            model = {} if config.source else await asyncio.to_thread(import_model, parts["model"])
+            file_names = set(config.source.files if config.source else ())
+            for name in sorted(file_names ^ (parts.keys() & set(FILE_PART_NAMES))):
+                raise ConfigError(f"the part {name} and source.{name}_file require each other")
+            model = (
+                await asyncio.to_thread(import_model, parts["model"]) if "model" in parts else {}
+            )
         except ConfigError as error:
             raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
         except InvalidModelError as error:
@@ -149,13 +162,21 @@ class OperatorRoutes:
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         self._view.check_readiness()
         replicator = self._coordinator.replicator
-        if config.source is None:
+        if config.query:
+            await self._commands.create_job(
+                job_id, config, create_query_model(job_id, config.query)
+            )
+        elif config.source is None:
             metadata = get_metadata(parts["model"])
             await self._commands.create_job(job_id, config, model, metadata, is_stopped=is_file)
         elif job := (await self._view.read()).jobs.get(job_id):
             check_live_settings(job, config)
+            if "vocabulary" in parts:
+                await check_live_vocabulary(replicator, job, parts["vocabulary"])
         else:
-            arguments = await load_source_model(self._view, replicator, config, config.source)
+            arguments = await load_source_model(
+                self._view, replicator, config, config.source, parts
+            )
             await self._commands.create_job(job_id, *arguments)
         return await self._get_job(request)
 
@@ -300,7 +321,7 @@ async def _read_parts(request: web.Request) -> dict[str, bytes]:
         raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_SIZE, size)
     try:
         async for part in await request.multipart():
-            if isinstance(part, aiohttp.BodyPartReader) and part.name in ("config", "model"):
+            if isinstance(part, aiohttp.BodyPartReader) and part.name in _PART_NAMES:
                 check_file_name(part.filename or "")
                 parts[part.name] = bytes(await part.read())
     except InvalidModelError as error:

@@ -65,8 +65,9 @@ def check_cluster_support(snapshot: Snapshot, config: JobConfig) -> None:
     if config.secure_aggregation and not any(item.has_key_holders for item in heartbeats):
         raise RefusalError(
             ErrorCode.INVALID_CONFIG,
-            "[secure_aggregation] needs key holders, and the coordinators' node files list "
-            "none; see `rookfl cluster init --key-holders` or key_holders in the inventory",
+            f"{'a query' if config.query else '[secure_aggregation]'} needs key holders, and the "
+            "coordinators' node files list none; see `rookfl cluster init --key-holders` or "
+            "key_holders in the inventory",
         )
 
 
@@ -75,6 +76,12 @@ def check_new_job(config: JobConfig) -> None:
     for find_violation in (find_undeclared_start, find_precision_violation, find_unresolved_range):
         if reason := find_violation(config):
             raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
+
+
+def refuse_query(job: Job) -> None:
+    if job.config.query:
+        message = f"job {job.job_id!r} is a query, and has no model"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
 
 
 def refuse_stopped_job(job: Job) -> None:

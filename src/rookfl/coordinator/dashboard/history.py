@@ -16,7 +16,9 @@ from rookfl.coordinator.dashboard.series import summarize_version
 from rookfl.core.records.evaluation import Evaluation, decode_evaluation
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
+from rookfl.core.records.queries import QueryResult
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.secure.answers import read_query_state
 from rookfl.core.weighting.round_statistics import RoundStatistics, compute_round_statistics
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import BlobStore
@@ -126,6 +128,14 @@ class VersionHistory:
                 accuracy = summary.mean if summary else None
                 self._accuracies[job.job_id] = blob_id.digest, accuracy
         return accuracy
+
+    async def load_query_result(self, job: Job) -> QueryResult | None:
+        """Return None also if this coordinator does not have the last version yet."""
+        if job.config.query is None:
+            return None
+        blob_id = job.create_blob_id(job.latest.version, job.latest.model_digest)
+        content = await asyncio.to_thread(self._store.read_blob, blob_id)
+        return read_query_state(content).result if content else None
 
     async def run(self) -> None:
         while True:

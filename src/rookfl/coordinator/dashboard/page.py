@@ -163,6 +163,7 @@ class DashboardPage:
             is_restricted=job and _is_restricted(job, role),
             query=msgspec.structs.replace(query, job=health.job_id) if health else query,
             evaluations=await self._list_evaluations(job, query, role) if job else [],
+            query_result=await self._history.load_query_result(job) if job and role else None,
             disk=(await self._forecaster.forecast_jobs([job]))[0] if job else None,
             **access,
             **(await self._describe_attempts(job, query, role) if job else {}),

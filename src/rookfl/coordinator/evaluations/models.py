@@ -2,6 +2,7 @@
 
 import asyncio
 
+from rookfl.coordinator.api.settings_checks import refuse_query
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
@@ -18,6 +19,8 @@ async def read_usable_version(
     Raises `RefusalError` if the devices of `job` cannot use it. Only an evaluation shows whether
     they can load other shapes, such as a larger vocabulary.
     """
+    refuse_query(job)
+    refuse_query(source)
     record = await replicator.versions.read_version(source, version)
     check_model_exists(source, record)
     if source.job_id != job.job_id:

@@ -26,6 +26,7 @@ from rookfl.coordinator.leader.guard import ScoreCollector
 from rookfl.coordinator.leader.opening import RoundOpener
 from rookfl.coordinator.leader.preparation import VersionPreparer
 from rookfl.coordinator.leader.publishing import RoundPublisher
+from rookfl.coordinator.leader.query_task import QueryTask
 from rookfl.coordinator.leader.selection import CohortSelector
 from rookfl.coordinator.leader.sum_protocols import MaskedSum, PlainSum, SumProtocol
 from rookfl.coordinator.leader.task import Task
@@ -101,8 +102,11 @@ class JobDriver:
         self._preparer = VersionPreparer(
             view, transport, replicator, deriver, plugin_process, arrivals, start_planning
         )
-        self._training = TrainingTask(
-            view, writer, replicator, budgets, self._classifier, self._preparer, select_protocol
+        self._training, self._query = (
+            create_task(
+                view, writer, replicator, budgets, self._classifier, self._preparer, select_protocol
+            )
+            for create_task in (TrainingTask, QueryTask)
         )
         self._evaluation = EvaluationTask(view, writer, deriver)
         self._scores = ScoreCollector(view, transport, writer, replicator, task_group)
@@ -180,6 +184,8 @@ class JobDriver:
             await self._publisher.publish_round(snapshot, job, active)
 
     def _select_task(self, evaluation_id: int | None) -> Task:
+        if self._view.snapshot.get_job(self._job_id).config.query:
+            return self._query
         return self._evaluation if evaluation_id else self._training
 
     def _select_protocol(self, job: Job) -> SumProtocol:

@@ -37,7 +37,10 @@ _MAX_SLICE_COUNT = 32
 
 
 def create_weighted_plan(
-    config: JobConfig, state: LearningState, cell_counts: Mapping[Cell, int]
+    config: JobConfig,
+    state: LearningState,
+    cell_counts: Mapping[Cell, int],
+    max_relative_weight: float | None = None,
 ) -> RoundPlan:
     """A device masks its scores before the close, so its weight follows the training's dropout."""
     cells = sorted(cell_counts)
@@ -47,7 +50,8 @@ def create_weighted_plan(
         represented = completion.predict_represented_counts(state.groups.missing, rows)
     invited = np.array([cell_counts[cell] for cell in cells])
     mean = invited.sum() / (invited / represented).sum()
-    limit = mean * (_MAX_PRIVATE_RELATIVE_WEIGHT if config.privacy else _MAX_RELATIVE_WEIGHT)
+    default = _MAX_PRIVATE_RELATIVE_WEIGHT if config.privacy else _MAX_RELATIVE_WEIGHT
+    limit = mean * (max_relative_weight or default)
     strata: dict[str, dict[int, ClassPlan]] = defaultdict(dict)
     for cell, count in zip(cells, np.minimum(represented, limit), strict=True):
         strata[cell[0]][cell[1]] = ClassPlan(cell_counts[cell], round(_UNIT_WEIGHT * float(count)))
@@ -83,6 +87,16 @@ def list_subject_digests(models: Sequence[EvaluatedModel]) -> tuple[str, ...]:
     return tuple(scores.hash_scored_model(model.model_digest) for model in models)
 
 
+def compute_unit(plan: RoundPlan, bit_count: int, noise_deviation: float) -> int:
+    """Return the word for 1, with which the sum fits if every invited device sends it."""
+    max_sum = sum(plan.cell_counts.values()) + 1 + _NOISE_MARGIN * noise_deviation
+    return int(2 ** (bit_count - 1) / max_sum)
+
+
+def get_largest_weight(plan: RoundPlan) -> int:
+    return max(c.correction_weight for s in plan.strata.values() for c in s.get_classes().values())
+
+
 def create_score_descriptor(
     config: JobConfig,
     plan: RoundPlan,
@@ -98,19 +112,15 @@ def create_score_descriptor(
         for name, (minimum, maximum) in config.metrics.items()
         if evaluation.is_check and name in config.metric_signs
     }
-    max_sum = sum(plan.cell_counts.values()) + 1.0
-    if noise:
-        max_norm = scores.compute_max_score_norm(metric_count, len(offsets), 1.0)
-        max_sum += _NOISE_MARGIN * noise.series.total_multiplier * max_norm
-    unit = int(2 ** (bit_count - 1) / max_sum)
-    weights = (c.correction_weight for s in plan.strata.values() for c in s.get_classes().values())
+    max_norm = scores.compute_max_score_norm(metric_count, len(offsets), 1.0)
+    unit = compute_unit(plan, bit_count, noise.series.total_multiplier * max_norm if noise else 0)
     score_plan = scores.ScorePlan(
         task="scores",
         # Other languages compute the bound with other rounding errors.
         max_norm=math.ceil(scores.compute_max_score_norm(metric_count, len(offsets), unit)) + 1,
         subject_digests=list_subject_digests(evaluation.models),
         unit=unit,
-        max_weight=max(weights),
+        max_weight=get_largest_weight(plan),
         metric_ranges=config.metrics,
         training=config.assigned_training,
         ratio_offsets=offsets,

@@ -48,7 +48,7 @@ def find_precision_violation(config: JobConfig) -> str | None:
 
 def find_imprecise_plan(config: JobConfig, state: LearningState, plan: RoundPlan) -> str | None:
     """Return which setting must change before a secure round with `plan` may open."""
-    if not plan.secure:
+    if config.query or not plan.secure:
         return None
     error = estimate_worst_error(config, plan, plan.secure)
     norm = state.clip_norm if has_measured_norms(config, state) else _UNMEASURED_NORM

@@ -123,12 +123,18 @@ def decode_sum(
     if noise:
         # Its masks are not released, because it would have no noise.
         tail[:] = 0
-        check_deviations = partial(_check_noised_bounds, parameters, noise, len(entries))
+        check_deviations = partial(
+            check_noised_bounds,
+            parameters.body_length,
+            compute_max_body_norm(parameters),
+            noise,
+            len(entries),
+        )
     tail, norm_words = np.split(tail, [tail.size - bool(parameters.max_summed_norm)])
     norm_word = int(norm_words.sum())
     tail, limbs = np.split(tail, [count_tail_words(len(config.metrics))])
     totals = split_tail(tail.tolist(), config.metrics)
-    deviations = [_compute_deviation(body) for body in bodies]
+    deviations = [compute_deviation(body) for body in bodies]
     if not (is_tail_possible(totals, tail_count) and 0 <= norm_word <= tail_count * NORM_UNIT):
         raise MaskingError(f"{UNDECODABLE_SUM_REASON}: a device has sent invalid statistics")
     (check_deviations or partial(check_bounds, plan, entries))(deviations)
@@ -196,19 +202,19 @@ def check_bounds(
             )
 
 
-def _check_noised_bounds(
-    parameters: EncodingParameters, noise: NoisePlan, update_count: int, deviations: Sequence[float]
+def check_noised_bounds(
+    length: int, max_norm: float, noise: NoisePlan, update_count: int, deviations: Sequence[float]
 ) -> None:
     noise_count = _MAX_NOISE_RMS * noise.series.total_multiplier
-    count = update_count / math.sqrt(parameters.body_length) + noise_count
-    if max(deviations) > count * compute_max_body_norm(parameters):
+    count = update_count / math.sqrt(length) + noise_count
+    if max(deviations) > count * max_norm:
         raise MaskingError(
             f"{UNDECODABLE_SUM_REASON}: it exceeds the clipped updates and the noise, so a device "
             "or a key holder has sent invalid values"
         )
 
 
-def _compute_deviation(words: IntVector) -> float:
+def compute_deviation(words: IntVector) -> float:
     """The sum of squares is exact, because each half of a word has at most 16 bits."""
     square = 0
     for chunk in np.array_split(words, 1 + words.size // 2**16):

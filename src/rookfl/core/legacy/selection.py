@@ -1,4 +1,4 @@
-"""The choice between the current arithmetic and that of an earlier format."""
+"""The choice between the current arithmetic, that of a query, and that of an earlier format."""
 
 from collections.abc import Callable
 from typing import NamedTuple
@@ -11,8 +11,10 @@ from rookfl.core.legacy import tensor_roles as legacy_roles
 from rookfl.core.legacy import tensor_scales as legacy_scales
 from rookfl.core.legacy.derivation import LegacyDerivation
 from rookfl.core.legacy.secure_scales import get_plan_inputs
+from rookfl.core.queries.rounds import advance_dropout_state, derive_query_plan
 from rookfl.core.records.manifest import LearningState, RoundPlan
 from rookfl.core.versions import publication
+from rookfl.core.versions.query_versions import QueryDerivation
 from rookfl.tensors import Tensors
 from rookfl.tensors.role_inference import Roles
 
@@ -46,7 +48,16 @@ _LEGACY_ARITHMETIC = Arithmetic(
     derive_version=LegacyDerivation.derive_version,
 )
 
+_QUERY_ARITHMETIC = Arithmetic(
+    add_tensor_rules=lambda plan, *_: plan,
+    derive_plan=derive_query_plan,
+    advance_learning_state=advance_dropout_state,
+    derive_version=QueryDerivation.derive_version,
+)
+
 
 def select_arithmetic(config: JobConfig) -> Arithmetic:
     """For the verification of a manifest, and for a round that was open at an upgrade."""
+    if config.query:
+        return _QUERY_ARITHMETIC
     return _LEGACY_ARITHMETIC if config.format_version < FORMAT_VERSION else Arithmetic()

@@ -10,7 +10,7 @@ from msgspec import structs
 
 from rookfl import tensors
 from rookfl.core.config import JobConfig
-from rookfl.core.masking.noise_plans import TRAINING_SERIES, NoisePlan
+from rookfl.core.masking.noise_plans import EVALUATION_SERIES, TRAINING_SERIES, NoisePlan
 from rookfl.core.optimizer_interface import Vector
 from rookfl.core.optimizers import dispatch
 from rookfl.core.privacy.accounting import charge_rounds, create_noise_budget
@@ -19,8 +19,8 @@ from rookfl.core.privacy.noise import sample_discrete_gaussian
 from rookfl.core.privacy.participation import RecentParticipants
 from rookfl.core.privacy.plan import compute_max_contribution, get_max_weight
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
-from rookfl.core.settings.privacy import PrivacyAccount, PrivacyConfig
-from rookfl.tensors import IntVector
+from rookfl.core.settings.privacy import PrivacyAccount
+from rookfl.tensors import IntVector, Tensors
 
 STATE_TENSOR_NAMES = ("noise", "tags", "counts")
 
@@ -35,6 +35,11 @@ class PrivacyState:
 
     noise_buffer: IntVector
     participants: RecentParticipants
+
+    @property
+    def tensors(self) -> Tensors:
+        arrays = self.noise_buffer, self.participants.tags, self.participants.counts
+        return dict(zip(STATE_TENSOR_NAMES, arrays, strict=True))
 
 
 @dataclass(frozen=True)
@@ -79,20 +84,47 @@ def compute_standard_deviation(
 
 
 def charge_sum(
-    config: PrivacyConfig, account: PrivacyAccount, holder_noise: NoisePlan | None
+    job_config: JobConfig, account: PrivacyAccount, holder_noise: NoisePlan | None
 ) -> PrivacyAccount:
-    """Key holders may have released sums that were never published, and those count too."""
+    """Key holders may have released sums that were never published, and those count too.
+
+    In a query they cost no round, because their devices are in no other sum.
+    """
+    config, is_query = job_config.privacy, job_config.query is not None
+    assert config is not None
     if account.has_holder_noise != bool(holder_noise):
         raise PrivacyViolationError("the sum's noise is not from the job's source of noise")
     if holder_noise is None:
         return charge_rounds(config, account, 1)
-    expected = create_noise_budget(config, account), TRAINING_SERIES
-    count = holder_noise.index - account.spent_round_count
+    expected = (
+        create_noise_budget(config, account),
+        EVALUATION_SERIES if is_query else TRAINING_SERIES,
+    )
+    count = 1 if is_query else holder_noise.index - account.spent_round_count
     if (holder_noise.budget, holder_noise.series_name) != expected or count < 1:
         raise PrivacyViolationError("the key holders' noise does not follow the privacy account")
     if not holder_noise.is_listed:
         account = structs.replace(account, has_unlisted_sum=True)
     return charge_rounds(config, account, count)
+
+
+def add_participants(
+    config: JobConfig,
+    account: PrivacyAccount,
+    state: PrivacyState,
+    entries: Collection[UpdateEntry],
+) -> PrivacyState:
+    """Raises `PrivacyViolationError` unless the budget allows a further round with `entries`."""
+    assert config.privacy is not None
+    if account.spent_round_count >= config.privacy.round_count:
+        raise PrivacyViolationError(f"all {config.privacy.round_count} private rounds are spent")
+    pseudonyms = [bytes.fromhex(entry.pseudonym) for entry in entries]
+    if excluded_count := state.participants.find_excluded(pseudonyms).sum():
+        raise PrivacyViolationError(
+            f"{excluded_count} updates violate privacy.min_separation ({config.privacy.separation})"
+        )
+    participants = state.participants.add_round(pseudonyms, config.privacy.separation)
+    return PrivacyState(state.noise_buffer, participants)
 
 
 def release_sum(
@@ -113,16 +145,8 @@ def release_sum(
     has its noise already.
     """
     assert config.privacy is not None
-    if account.spent_round_count >= config.privacy.round_count:
-        raise PrivacyViolationError(f"all {config.privacy.round_count} private rounds are spent")
-    pseudonyms = [bytes.fromhex(entry.pseudonym) for entry in entries]
-    if excluded_count := state.participants.find_excluded(pseudonyms).sum():
-        raise PrivacyViolationError(
-            f"{excluded_count} updates violate privacy.min_separation ({config.privacy.separation})"
-        )
-    participants = state.participants.add_round(pseudonyms, config.privacy.separation)
-
-    account = charge_sum(config.privacy, account, holder_noise)
+    state = add_participants(config, account, state, entries)
+    account = charge_sum(config, account, holder_noise)
     multiplier, buffer = account.noise_multiplier, state.noise_buffer
     if holder_noise:
         multiplier = holder_noise.series.independent_multiplier
@@ -138,8 +162,7 @@ def release_sum(
     # Slices multiply the sampling variance by `slice_count`, and `noise_power` by its square.
     count = dispatch.compute_effective_update_count([1] * config.quorum, slice_count * noise_power)
 
-    arrays = buffer, participants.tags, participants.counts
-    content = tensors.encode_tensors(dict(zip(STATE_TENSOR_NAMES, arrays, strict=True)))
+    content = tensors.encode_tensors(PrivacyState(buffer, state.participants).tensors)
     digest = tensors.compute_digest(content)
     return Release(
         mean_delta=total / denominator,

@@ -18,7 +18,7 @@ def check_model(model: Tensors) -> None:
 
 def find_undeclared_start(config: JobConfig) -> str | None:
     """Return why a new job is ambiguous. Either guess would lose many points of accuracy."""
-    optimizer = config.optimizer
+    optimizer = None if config.query else config.optimizer
     if config.privacy and isinstance(optimizer, WhitenedConfig) and optimizer.fine_tune is None:
         return (
             "a private job must declare its start in [optimizer]: fine_tune = false if every "
@@ -29,6 +29,8 @@ def find_undeclared_start(config: JobConfig) -> str | None:
 
 def find_forbidden_change(previous: JobConfig, config: JobConfig) -> str | None:
     """Return why `config` must not follow `previous` in one job, if it must not."""
+    if config.query != previous.query:
+        return "query is fixed at creation, because it has one budget; create another query"
     if config.privacy != previous.privacy:
         return (
             "privacy is fixed at creation, because the noise of every version is calibrated to "

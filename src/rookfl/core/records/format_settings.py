@@ -9,6 +9,7 @@ FORMAT_6_SETTINGS: Fields = {
     "tied_tensors": (),
     "distinct_tensors": (),
     "priority": 10,
+    "query": None,
 }
 
 # Nothing below may change: these tables describe released formats.

@@ -86,6 +86,9 @@ def needs_cohort(job: Job) -> bool:
     """Return whether a job with further rounds selects a cohort before its live rounds advance."""
     if not job.live_rounds:
         return True
+    if job.config.query:
+        # Its devices have no model to prefetch.
+        return False
     if len(job.invited_rounds) >= MAX_INVITED_ROUND_COUNT or _is_selection_changing(job):
         return False
     if evaluation := job.next_evaluation:

@@ -18,6 +18,7 @@ from rookfl.core.masking.descriptor import (
 from rookfl.core.masking.noise_plans import EVALUATION_SERIES, TRAINING_SERIES, NoisePlan
 from rookfl.core.masking.policy import SliceTotals
 from rookfl.core.privacy.accounting import create_noise_budget
+from rookfl.core.queries.rounds import create_query_descriptor
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Progress, Round
@@ -33,6 +34,12 @@ def derive_descriptor(
     """Return None for a plain job. `plan` has its tensor rules, and `schema` is the base's."""
     if not job.is_secure:
         return None
+    if job.config.query:
+        assert job.latest.privacy
+        assert planned.noise
+        stage = job.config.query.stages[job.latest.privacy.spent_round_count]
+        attempt = job.create_attempt(round_id), planned.attempt_keys
+        return create_query_descriptor(stage, plan, *attempt, planned.noise)
     parameters = create_encoding_parameters(job.config, plan, schema, planned.noise)
     return create_descriptor(parameters, job.create_attempt(round_id), planned.attempt_keys)
 
@@ -66,7 +73,10 @@ def describe_attempt(job: Job, round_id: int, evaluation: FleetEvaluation | None
     config, account, noise = job.config.privacy, job.latest.privacy, None
     if config and account and account.has_holder_noise:
         budget, index = create_noise_budget(config, account), account.spent_round_count + 1
-        position = (EVALUATION_SERIES, 1) if evaluation else (TRAINING_SERIES, index)
+        # A query's sums need independent noise too.
+        position = (
+            (EVALUATION_SERIES, 1) if evaluation or job.config.query else (TRAINING_SERIES, index)
+        )
         noise = NoisePlan(budget, *position)
     return AttemptRequest(attempt, job.config.quorum, digest, noise)
 

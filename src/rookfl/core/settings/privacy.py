@@ -9,6 +9,9 @@ from rookfl.core.settings.base import DERIVED, Settings
 from rookfl.core.settings.optimizer import WhitenedConfig
 
 RoundCount = Annotated[int, Meta(ge=1, le=10_000)]
+Epsilon = Annotated[float, Meta(ge=0.1, le=1000)]
+# A larger delta would allow a mechanism that publishes the data of some devices outright.
+Delta = Annotated[float, Meta(ge=1e-20, le=1e-3)]
 
 _NON_PRIVATE_DEFAULTS = WhitenedConfig(
     learning_rate=0.7, beta1=0.6, beta2=0.6, damping=0.1, decay_rounds=27, tail_rate_fraction=0.07
@@ -18,9 +21,8 @@ _NON_PRIVATE_DEFAULTS = WhitenedConfig(
 class PrivacyConfig(Settings, frozen=True):
     """The budget of a whole job. docs/privacy.md describes each key."""
 
-    epsilon: Annotated[float, Meta(ge=0.1, le=1000)]
-    # A larger delta would allow a mechanism that publishes the data of some devices outright.
-    delta: Annotated[float, Meta(ge=1e-20, le=1e-3)]
+    epsilon: Epsilon
+    delta: Delta
     round_count: RoundCount = 200
     min_separation: RoundCount | None = None
     frozen_tensors: tuple[str, ...] = ()

@@ -185,7 +185,7 @@ def _verify_account(manifest: Manifest, parent: Manifest, is_restore: bool) -> N
         expected = parent.privacy
     else:
         noise = (manifest.secure.noise or None) if manifest.secure else None
-        expected = mechanism.charge_sum(config, parent.privacy, noise)
+        expected = mechanism.charge_sum(manifest.config, parent.privacy, noise)
     _require(
         account.noise_multiplier == expected.noise_multiplier
         and account.evaluation_multiplier == expected.evaluation_multiplier

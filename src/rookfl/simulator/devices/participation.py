@@ -17,11 +17,13 @@ from rookfl.auth.tokens import issue_device_token
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.http.transport import Transport
 from rookfl.client.other_jobs import decline_round
+from rookfl.client.queries import create_answer
 from rookfl.client.results import DeviceRefusalError
 from rookfl.client.secure.device import SecureDevice
 from rookfl.client.secure.history import ReportHistory
 from rookfl.client.training import Update
 from rookfl.client.training_profile import TrainingProfile
+from rookfl.core.secure.answers import decode_query_state
 from rookfl.protocol.device import Assignment, Difference, Invitation, ModelVersion
 from rookfl.protocol.errors import ProtocolError, RefusalError
 from rookfl.simulator.counters import Counters
@@ -32,6 +34,7 @@ from rookfl.simulator.devices.shared_model import SharedModel
 from rookfl.simulator.devices.stored_slots import StoredSlots
 from rookfl.simulator.devices.trace import Mark, MemberRecord, Trace, create_mark
 from rookfl.simulator.population import DropoutPhase, EarlyPhase, Phone, Population
+from rookfl.simulator.text.phones import list_query_values
 from rookfl.system.serialization.hashing import hash_parts
 from rookfl.tensors import Tensors
 
@@ -57,6 +60,8 @@ class Target:
     other_job_ids: tuple[str, ...] = ()
     # Only without `other_job_ids`.
     stored_slots: StoredSlots | None = None
+    # Those of the job IDs that are queries.
+    query_names: tuple[str, ...] = ()
 
     def create_client(
         self, phone: Phone, transport: Transport, history: ReportHistory | None = None
@@ -84,6 +89,7 @@ class Target:
         client.accepts_differences = phone.can_prefetch
         # A `Participation` trains, and the client calls no function.
         client.other_jobs.functions = dict.fromkeys(self.other_job_ids, decline_round)
+        client.other_jobs.queries = dict.fromkeys(self.query_names, decline_round)
         return client
 
 
@@ -243,14 +249,20 @@ class Participation:
 
     async def _train_phone(self, models: list[Tensors], assignment: Assignment) -> Update | None:
         phone, source = self._phone, self._context.delta_source
-        example_count = source.count_examples(assignment, phone)
+        is_query = assignment.job_id in self._client.other_jobs.queries
+        example_count = 0 if is_query else source.count_examples(assignment, phone)
         seconds = example_count / phone.examples_per_second / self._time_scale
         if (fraction := self._behavior.get_dropout_fraction(DropoutPhase.TRAINING)) is not None:
             await self._link.clock.sleep(fraction * seconds)
             await self._drop_out(DropoutPhase.TRAINING)
         # The real computation runs during the simulated one, and adds only the time beyond it.
         due_time = self._link.clock.get_time() + seconds
-        if assignment.evaluated_models:
+        update: Update | None
+        if is_query:
+            state = decode_query_state(models[0])
+            values = list_query_values(state.query, self._context.population, phone)
+            update = create_answer(state, values, assignment)
+        elif assignment.evaluated_models:
             assert isinstance(source, TrainedDeltaSource)
             update = await source.create_scores(models, assignment, phone, due_time)
         else:

@@ -33,6 +33,8 @@ _STYLE_WORD_COUNT = 128
 _STYLE_GROUP_COUNT = 3
 _PREFIX_COUNT = 6
 
+# The words, or how many of the most common ones to take.
+Vocabulary = int | tuple[str, ...]
 Tokens = NDArray[np.int32]
 # One row per window: WINDOW_SIZE + 1 consecutive tokens, the last of which may be PADDING.
 Windows = NDArray[np.int32]
@@ -44,20 +46,35 @@ class Corpus:
 
     Author i has `tokens[author_bounds[i] : author_bounds[i + 1]]`. `held_out_sets` maps
     "validation" and "test" to the windows of each source or, with one source, of each cluster.
+    `unknown_words` has the word of each `UNKNOWN` in `tokens`, whose index is in `unknown_indices`.
     """
 
     vocabulary: list[str]
     tokens: Tokens
     author_bounds: NDArray[np.int64]
     held_out_sets: dict[str, dict[str, Windows]]
+    unknown_indices: NDArray[np.int64]
+    unknown_words: list[str]
 
     def get_phone_windows(self, position: float, example_count: int) -> Windows:
         """Return up to `example_count` predictions by the author at `position`, in [0, 1)."""
+        return create_windows(self.tokens[self._find_passage(position, example_count)])
+
+    def get_phone_words(self, position: float, example_count: int) -> tuple[list[str], list[str]]:
+        """Return the words of `get_phone_windows` that the vocabulary has, and the others."""
+        span = self._find_passage(position, example_count)
+        first, last = self.unknown_indices.searchsorted([span.start, span.stop]).tolist()
+        tokens = self.tokens[span].tolist()
+        return [self.vocabulary[t] for t in tokens if t >= FIRST_WORD], self.unknown_words[
+            first:last
+        ]
+
+    def _find_passage(self, position: float, example_count: int) -> slice:
         center = min(int(position * len(self.tokens)), len(self.tokens) - 1)
         author = self.author_bounds.searchsorted(center, "right")
         first, last = self.author_bounds[author - 1 : author + 1].tolist()
         start = max(first, min(center - example_count // 2, last - example_count - 1))
-        return create_windows(self.tokens[start : min(last, start + example_count + 1)])
+        return slice(start, min(last, start + example_count + 1))
 
     def find_common_prefixes(self) -> list[str]:
         """Return the most common two-word starts of a sentence in each part of the corpus."""
@@ -94,26 +111,33 @@ def count_targets(windows: Windows) -> int:
 
 
 @functools.cache
-def load_corpus(name: str, vocabulary_size: int) -> Corpus:
+def load_corpus(name: str, vocabulary: Vocabulary) -> Corpus:
     """`name` is `BUILT_IN_CORPUS` or the path of a corpus file."""
     records = read_packaged_records() if name == BUILT_IN_CORPUS else read_records(Path(name))
-    return create_corpus(records, vocabulary_size)
+    return create_corpus(records, vocabulary)
 
 
-def create_corpus(records: Iterable[Record], vocabulary_size: int) -> Corpus:
+def create_corpus(records: Iterable[Record], selection: Vocabulary) -> Corpus:
+    if not isinstance(selection, int) and selection[:FIRST_WORD] != _SPECIAL_WORDS:
+        raise CorpusError(
+            f"the vocabulary starts with {selection[:FIRST_WORD]}; expected {_SPECIAL_WORDS}"
+        )
     texts, sources = _collect_texts(records)
     splits = _split_authors(sources)
     counts = Counter(itertools.chain.from_iterable(texts[user] for user in splits["training"]))
     del counts["."]
     words = sorted(counts, key=lambda word: (-counts[word], word))
-    vocabulary = [*_SPECIAL_WORDS, *words][:vocabulary_size]
+    vocabulary = (
+        [*_SPECIAL_WORDS, *words][:selection] if isinstance(selection, int) else [*selection]
+    )
     word_indices = {word: index for index, word in enumerate(vocabulary)}
     tokens = {user: encode_words(text, word_indices) for user, text in sorted(texts.items())}
 
     styles = dict(zip(tokens, _compute_styles(list(tokens.values())), strict=True))
     for users in splits.values():
         users.sort(key=lambda user: (sources[user], styles[user], user))
-    training = [tokens[user] for user in splits.pop("training")]
+    training_users = splits.pop("training")
+    training = [tokens[user] for user in training_users]
     held_out_sets = {}
     for split, users in splits.items():
         groups = _group_authors(users, sources)
@@ -128,7 +152,11 @@ def create_corpus(records: Iterable[Record], vocabulary_size: int) -> Corpus:
                     f"{len(vocabulary) - FIRST_WORD} most common words; add more of their text"
                 )
     bounds = np.cumsum([0, *map(len, training)])
-    return Corpus(vocabulary, np.concatenate(training), bounds, held_out_sets)
+    unknown_words = [w for user in training_users for w in texts[user] if w not in word_indices]
+    joined = np.concatenate(training)
+    return Corpus(
+        vocabulary, joined, bounds, held_out_sets, np.flatnonzero(joined == UNKNOWN), unknown_words
+    )
 
 
 def _collect_texts(records: Iterable[Record]) -> tuple[dict[str, list[str]], dict[str, str]]:

@@ -1,10 +1,12 @@
 """The keyboard models' presets, and their initialization, training and evaluation."""
 
+import functools
 import math
 from types import ModuleType
 
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from rookfl.simulator.model import IncompatibleJobError, SgdSettings, iterate_batches
 from rookfl.simulator.text import lstm, transformer
@@ -13,22 +15,29 @@ from rookfl.simulator.text.corpus import (
     PADDING,
     WINDOW_SIZE,
     Tokens,
+    Vocabulary,
     Windows,
     count_targets,
     create_windows,
     encode_words,
 )
-from rookfl.simulator.text.matrices import Matrix, compile_kernel, create_zeros
+from rookfl.simulator.text.matrices import LANE_COUNT, Matrix, compile_kernel, create_zeros
 from rookfl.simulator.text.words import split_words
 from rookfl.tensors import (
     FloatVector,
+    InvalidModelError,
+    Metadata,
     Schema,
     Tensors,
+    count_parameters,
     flatten_tensors,
     get_schema,
     iterate_slices,
     split_vector,
 )
+from rookfl.tensors.vocabulary import get_vocabulary
+
+_PADDING_LOGIT = -60
 
 
 class Architecture:
@@ -37,10 +46,35 @@ class Architecture:
     def __init__(self, kernels: ModuleType, vocabulary_size: int, *sizes: int) -> None:
         self.vocabulary_size = vocabulary_size
         self.schema: Schema = kernels.create_schema(vocabulary_size, *sizes)
-        self._kernels = kernels
-        spans = dict(iterate_slices(self.schema))
+        self._kernels, self._sizes = kernels, sizes
+        schema = kernels.create_schema(vocabulary_size + -vocabulary_size % LANE_COUNT, *sizes)
+        spans = dict(iterate_slices(schema))
         self._layout = np.array(
-            [(spans[name].start, *(1, *shape)[-2:]) for name, shape in self.schema.items()]
+            [(spans[name].start, *(1, *shape)[-2:]) for name, shape in schema.items()]
+        )
+        # The kernels need whole vectors, so other sizes get further words that are never predicted.
+        self._padding: tuple[FloatVector, NDArray[np.int64]] | None = None
+        if schema != self.schema:
+            padded = np.zeros(count_parameters(schema), np.float32)
+            padded[spans["output.bias"]] = _PADDING_LOGIT
+            indices = [
+                spans[n].start + np.arange(math.prod(self.schema[n])) for n in sorted(schema)
+            ]
+            self._padding = padded, np.concatenate(indices)
+
+    def _pad_parameters(self, parameters: FloatVector) -> FloatVector:
+        if self._padding is None:
+            return parameters
+        padded, indices = self._padding[0].copy(), self._padding[1]
+        padded[indices] = parameters
+        return padded
+
+    @functools.cache  # noqa: B019
+    def resize_vocabulary(self, size: int) -> "Architecture":
+        return (
+            self
+            if size == self.vocabulary_size
+            else Architecture(self._kernels, size, *self._sizes)
         )
 
     def create_model(self, seed: int) -> Tensors:
@@ -69,9 +103,12 @@ class Architecture:
     ) -> None:
         """Add `scale` times the gradient of the mean cross-entropy to `total`."""
         scale /= count_targets(windows)
-        layout = self._layout
+        layout, parameters = self._layout, self._pad_parameters(parameters)
+        gradient = np.zeros_like(parameters) if self._padding else total
         for window in windows:
-            self._kernels.add_gradient((parameters, layout), (total, layout), window, scale)
+            self._kernels.add_gradient((parameters, layout), (gradient, layout), window, scale)
+        if self._padding:
+            total += gradient[self._padding[1]]
 
     def compute_delta(
         self, base: FloatVector, batches: list[Windows], settings: SgdSettings
@@ -85,8 +122,9 @@ class Architecture:
         return np.asarray(delta)
 
     def compute_logits(self, parameters: FloatVector, window: Tokens) -> Matrix:
-        logits: Matrix = self._kernels.run_forward_pass((parameters, self._layout), window)[0]
-        return logits
+        arguments = self._pad_parameters(parameters), self._layout
+        logits: Matrix = self._kernels.run_forward_pass(arguments, window)[0]
+        return logits[:, : self.vocabulary_size]
 
     def compute_accuracy(self, parameters: FloatVector, windows: Windows) -> float:
         """Return the fraction of in-vocabulary words that are the first suggestion, or NaN."""
@@ -138,13 +176,22 @@ ARCHITECTURES = {
 
 def find_architecture(model: Tensors) -> Architecture:
     schema = get_schema(model)
-    for architecture in ARCHITECTURES.values():
-        if architecture.schema == schema:
+    vocabulary_size = (schema.get("embedding.weight") or (1,))[0]
+    for preset in ARCHITECTURES.values():
+        if (architecture := preset.resize_vocabulary(vocabulary_size)).schema == schema:
             return architecture
     raise IncompatibleJobError(
         "the model is not a keyboard model for real text; create one with "
         "`rookfl model --architecture lstm` or `--architecture transformer`"
     )
+
+
+def find_vocabulary(architecture: Architecture, metadata: Metadata) -> Vocabulary:
+    """Return the words that the model records, or else their number. Raises `ValueError`."""
+    words, size = get_vocabulary(metadata), architecture.vocabulary_size
+    if words and len(words) != size:
+        raise InvalidModelError(f"the model records {len(words)} words; expected {size}")
+    return tuple(words) if words else size
 
 
 def draw_batches(windows: Windows, settings: SgdSettings, seed: int) -> list[Windows]:

@@ -127,7 +127,7 @@ def state_rounds(*listed_flags):
     budget = accounting.create_noise_budget(config.privacy, account)
     for index, is_listed in enumerate(listed_flags, 1):
         noise = NoisePlan(budget, "training", index, is_listed)
-        account = mechanism.charge_sum(config.privacy, account, noise)
+        account = mechanism.charge_sum(config, account, noise)
     record = VersionRecord(1, 1, "", "digest", 1, None, None, privacy=account)
     provenance = extend_provenance(Provenance(), "job", config, record)
     return create_statement(Release(1, ReleasedModel("job", 1, "digest", 1), provenance=provenance))

@@ -16,6 +16,14 @@ fun interface Trainer {
     fun trainModel(task: TrainingTask): TrainingResult?
 }
 
+fun interface ValueSource {
+    /**
+     * Returns the device's strings, or its numbers if [query] has `bounds`. Null declines, which the
+     * servers see, so a device without values should return an empty list.
+     */
+    fun getValues(query: JSONObject): Collection<Any>?
+}
+
 class TrainingTask(
     /** The job whose model is trained. */
     val jobId: String,
@@ -67,10 +75,16 @@ constructor(
     val otherJobIds: List<String> = emptyList(),
     /** Required in jobs with secure aggregation. The token must bind its `publicKey`. */
     val secureDevice: SecureDevice? = null,
+    /** The queries that the app allows, by name. Each check-in names them too. */
+    val queries: Map<String, ValueSource> = emptyMap(),
 ) {
+    internal val namedJobIds: List<String>
+        get() = (otherJobIds + queries.keys).distinct()
+
     init {
-        require(otherJobIds.size <= MAX_OTHER_JOB_COUNT) {
-            "otherJobIds has ${otherJobIds.size} items; expected at most $MAX_OTHER_JOB_COUNT"
+        require(namedJobIds.size <= MAX_OTHER_JOB_COUNT) {
+            "otherJobIds and queries have ${namedJobIds.size} items; " +
+                "expected at most $MAX_OTHER_JOB_COUNT"
         }
         require(exampleCount == null || exampleCount in 0..MAX_EXAMPLE_COUNT) {
             "exampleCount is $exampleCount; expected 0 to $MAX_EXAMPLE_COUNT"

@@ -81,6 +81,13 @@ constructor(
             RoundResult(Outcome.CANCELLED, 0)
         }
 
+    /** Like [runRound], for a client whose `jobId` is one of [DeviceOptions.queries]. */
+    @JvmOverloads
+    fun runQuery(cancellation: Cancellation = Cancellation()): RoundResult {
+        require(jobId in options.queries) { "options.queries lacks the jobId \"$jobId\"" }
+        return runRound(cancellation) { null }
+    }
+
     /**
      * Returns the model that the app should use, and downloads it unless it is stored.
      *
@@ -155,7 +162,7 @@ constructor(
         var endTime = state.readTime() + options.maxWaitMillis
         var isSelected = false
         val prefetcher = Prefetcher(this, options)
-        val slotTimer = SlotTimer(this, listOf(jobId) + options.otherJobIds)
+        val slotTimer = SlotTimer(this, (listOf(jobId) + options.namedJobIds).distinct())
         while (state.assignment == null) {
             if (state.checkInTime > endTime) return RoundResult(Outcome.WAITING, null)
             cancellation.sleepMillis(state.checkInTime - state.readTime())
@@ -208,7 +215,7 @@ constructor(
                 .put("highest_version", state.highestVersion)
                 .put("completed_round_id", state.completedRoundId)
                 .put("routed_round_ids", state.routedRoundIds ?: JSONObject())
-                .put("other_job_ids", JSONArray(options.otherJobIds))
+                .put("other_job_ids", JSONArray(options.namedJobIds - jobId))
                 .put("can_evaluate", true)
                 .put("renews_lease", true)
                 .put("encodings", JSONArray(encodings))

@@ -133,7 +133,7 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
         }
     }
 
-    fun isNamed(entryJobId: String) = entryJobId == jobId || entryJobId in options.otherJobIds
+    fun isNamed(entryJobId: String) = entryJobId == jobId || entryJobId in options.namedJobIds
 
     /** Keeps each named job's own round and its last routed round in [routedRoundIds]. */
     fun recordRoutedRound(routedJobId: String, roundId: Long, entryJobId: String) {
@@ -141,7 +141,7 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
         var entryIds = roundIds.listKeys().associateWith { entryJobIds?.opt(it) as? String ?: it }
         val replacedEntryId = entryJobId.takeIf { it != routedJobId }
         entryIds = (entryIds - routedJobId).filter { it.key == it.value || it.value != replacedEntryId }
-        if (entryIds.size > 2 * options.otherJobIds.size) entryIds = entryIds.filterValues(::isNamed)
+        if (entryIds.size > 2 * options.namedJobIds.size) entryIds = entryIds.filterValues(::isNamed)
         routedRoundIds = JSONObject(entryIds.mapValues { roundIds.get(it.key) }).put(routedJobId, roundId)
         entryJobIds = JSONObject(entryIds).put(routedJobId, entryJobId)
     }

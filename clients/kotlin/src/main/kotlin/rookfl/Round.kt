@@ -8,6 +8,7 @@ import kotlin.math.min
 import okhttp3.Request
 import org.json.JSONArray
 import org.json.JSONObject
+import rookfl.secure.AnswerEncoder
 import rookfl.secure.Descriptor
 import rookfl.secure.EncodedUpdate
 import rookfl.secure.ScoreEncoder
@@ -89,9 +90,11 @@ internal class Round(
             if (status.getString("status") != "missing") return status
             state.deadline = computeDeadline(state, status)
         }
+        val valueSource = options.queries[jobId]
         val headers =
             session.renewLease(assignment) {
                 when {
+                    valueSource != null -> writeAnswer(valueSource, descriptor)
                     isEvaluation -> writeScores(trainer, descriptor)
                     descriptor != null -> writeMaskedDelta(trainer, descriptor)
                     else -> writeDelta(trainer)
@@ -123,6 +126,16 @@ internal class Round(
         val uploadSize = getReportSize(descriptor, session.getToken())
         val result = trainModel(trainer, base, fitWork(), uploadSize) ?: return null
         return writeMaskedUpdate(descriptor, encoder.encodeUpdate(result), result.exampleCount)
+    }
+
+    /** Like [writeDelta], in a query's round. A copy of its state could ask another question. */
+    private fun writeAnswer(source: ValueSource, descriptor: Descriptor?): JSONObject? {
+        checkSafety(descriptor != null && !isEvaluation) { "job \"$jobId\" is no query" }
+        val encoder = AnswerEncoder(checkNotNull(descriptor), checkNotNull(secure))
+        val file = downloadModels(listOf(assignment.getJSONObject("model"))).single()
+        state.checkByteLimit(getReportSize(descriptor, session.getToken()))
+        // The example count would reveal how many values the device has.
+        return encoder.encodeAnswer(file, source)?.let { writeMaskedUpdate(descriptor, it, 1) }
     }
 
     private fun writeMaskedUpdate(

@@ -60,6 +60,11 @@ private fun trainModel(task: TrainingTask): TrainingResult? {
     return TrainingResult(task.model, 10, metrics)
 }
 
+private fun getValues(query: JSONObject): List<Any> =
+    settings.getJSONArray("values").run { List(length(), ::get) }.also {
+        printEvent("answering", "kind" to query.getString("kind"))
+    }
+
 private fun fetchModels(client: DeviceClient) {
     val kind = settings.getString("fetch")
     if (kind == "latest") return printEvent(kind, "version" to client.fetchLatestModel().version)
@@ -91,13 +96,16 @@ private fun runDevice(arguments: List<String>, token: String, index: Int, http: 
             examplesPerSecond = settings.findNumber("examples_per_second"),
             otherJobIds = System.getenv("ROOKFL_OTHER_JOB_IDS")?.split(",").orEmpty(),
             secureDevice = createSecureDevice(directory, index),
+            queries = settings.getStringSet("queries").associateWith { ValueSource(::getValues) },
         )
     val provider = TokenProvider { if (it) token else settings.optString("first_token", token) }
     val client = DeviceClient(arguments.drop(1), arguments[0], provider, directory, options, http)
     if (settings.has("fetch")) return fetchModels(client)
     val system = ManagementFactory.getOperatingSystemMXBean() as OperatingSystemMXBean
     do {
-        val result = client.runRound(cancellation, ::trainModel)
+        val result =
+            if (arguments[0] in options.queries) client.runQuery(cancellation)
+            else client.runRound(cancellation, ::trainModel)
         printEvent(
             result.outcome.name.lowercase(),
             "update_id" to result.updateId,

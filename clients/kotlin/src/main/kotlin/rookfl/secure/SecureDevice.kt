@@ -60,7 +60,8 @@ class SecureDevice(private val directory: File, holderKeys: List<Collection<Stri
             "slice_index is $sliceIndex; slice_count is ${descriptor.sliceCount}"
         }
         descriptor.verifyKeys(pinnedKeys)
-        checkSettings(assignment, JSONObject(descriptor.planText))
+        val plan = JSONObject(descriptor.planText)
+        if (plan.opt("task") != QUERY_TASK) checkSettings(assignment, plan)
         if (candidate == null) addAttempt(readFields(historyFile), descriptor)
         return descriptor
     }

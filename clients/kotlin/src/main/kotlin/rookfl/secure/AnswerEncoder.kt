@@ -1,0 +1,151 @@
+// A device's values as the words of a query's masked report (docs/protocol.md).
+package rookfl.secure
+
+import java.security.SecureRandom
+import kotlin.math.max
+import kotlin.math.sqrt
+import org.json.JSONArray
+import org.json.JSONObject
+import rookfl.ModelFile
+import rookfl.ValueSource
+import rookfl.listKeys
+
+internal const val QUERY_TASK = "query"
+private const val STATE_TENSOR_NAME = "query_state"
+private const val BUCKET_COUNT = 31_744
+private const val MAX_WORD_COUNT = 128
+private const val LOW_BITS = 0xFFFFFFFFL
+private val ANSWER_PLAN_FIELDS = setOf("task", "max_norm", "subject_digests", "unit", "max_weight")
+private val HEAVY_HITTER_STAGES = listOf("locate", "spell", "spell", "spell", "count")
+// The value count and the bits of a report.
+private val STAGE_SIZES =
+    mapOf(
+        "locate" to Pair(BUCKET_COUNT, 24),
+        "spell" to Pair(BUCKET_COUNT, 24),
+        "count" to Pair(4096, 32),
+        "histogram" to Pair(1024, 32),
+        "mean" to Pair(64, 32),
+    )
+
+/** Construction checks the plan, so that the device refuses before it downloads the state. */
+internal class AnswerEncoder(private val descriptor: Descriptor, secure: JSONObject) {
+    private val plan = JSONObject(descriptor.planText)
+
+    init {
+        checkSafety(plan.opt("task") == QUERY_TASK && plan.listKeys().toSet() == ANSWER_PLAN_FIELDS) {
+            "the descriptor's plan is not that of a query"
+        }
+    }
+
+    private val unit = plan.getInt("unit")
+    private val weight = secure.getLong("correction")
+    private val maxWeight = plan.getLong("max_weight")
+
+    init {
+        checkSafety(weight in 1..maxWeight) { "correction is $weight; max_weight is $maxWeight" }
+        // The key holders' noise is calibrated to it.
+        checkSafety(unit > 0 && plan.getDouble("max_norm") >= unit + 1.0) {
+            "max_norm is ${plan.get("max_norm")}, which the plan's words can exceed"
+        }
+    }
+
+    /** Returns null if [source] declines. */
+    fun encodeAnswer(file: ModelFile, source: ValueSource): EncodedUpdate? {
+        checkSafety(STATE_TENSOR_NAME in file.shapes) { "the model has no $STATE_TENSOR_NAME" }
+        val tensor = file.readIntegers(STATE_TENSOR_NAME)
+        val state = QueryState(JSONObject(String(ByteArray(tensor.size) { tensor[it].toByte() })))
+        val sizes = descriptor.valueCount to descriptor.bitCount
+        checkSafety(sizes == STAGE_SIZES[state.stage] && descriptor.tailCount == 0) {
+            "value_count and bits are $sizes, which do not fit the query's state"
+        }
+        val vector = state.createVector(source.getValues(JSONObject("${state.query}")) ?: return null)
+        val factor = if (state.stage in setOf("locate", "spell")) 1.0 else 1.0 * weight / maxWeight
+        // The conversion rounds toward 0, so it lengthens no vector.
+        return EncodedUpdate(weight, LongArray(0)) { words, start, count ->
+            repeat(count) { words[it] = (vector[start + it] * (unit * factor)).toInt() }
+        }
+    }
+}
+
+private class QueryState(private val fields: JSONObject) {
+    val query: JSONObject = fields.getJSONObject("query")
+    private val kind = query.getString("kind")
+    private val roundIndex = fields.getInt("round_index")
+    private val seed = fields.getLong("seed")
+    private val bounds = query.getJSONArray("bounds").run { List(length(), ::getDouble) }
+    val stage: String? = if (kind == "heavy-hitters") HEAVY_HITTER_STAGES.getOrNull(roundIndex) else kind
+
+    /** Returns a vector whose norm is at most 1. No message has a value, because logs are uploaded. */
+    fun createVector(values: Collection<Any>): DoubleArray {
+        val hasNumbers = bounds.isNotEmpty()
+        require(values.all { if (hasNumbers) it is Number && !it.toDouble().isNaN() else it is String }) {
+            "the query's values are invalid; expected ${if (hasNumbers) "numbers" else "strings"}"
+        }
+        val vector = DoubleArray(STAGE_SIZES.getValue(checkNotNull(stage)).first)
+        if (values.isEmpty()) return vector
+        val numbers = values.filterIsInstance<Number>().map(Number::toDouble)
+        val divisor =
+            when (stage) {
+                "mean" -> {
+                    val (low, high) = bounds
+                    val mean = numbers.map { it.coerceIn(low, high) }.average().coerceIn(low, high)
+                    vector[0] = 1.0
+                    vector[1] = 2 * (mean - low) / (high - low) - 1
+                    sqrt(2.0)
+                }
+                "histogram" -> {
+                    val indices = indexStrings(query.getJSONArray("categories"))
+                    for (number in numbers) vector[bounds.count { it <= number }]++
+                    for (text in values.filterIsInstance<String>()) vector[indices[text] ?: indices.size]++
+                    values.size.toDouble()
+                }
+                else -> {
+                    addWords(vector, values.filterIsInstance<String>().toSet())
+                    max(1.0, sqrt(vector.sumOf { it * it }))
+                }
+            }
+        return DoubleArray(vector.size) { vector[it] / divisor }
+    }
+
+    private fun addWords(vector: DoubleArray, words: Set<String>) {
+        val listed = indexStrings(fields.getJSONArray("words"))
+        val buckets = fields.optJSONArray("buckets")?.run { List(length(), ::getLong).toSet() }
+        val selected =
+            words.filter {
+                val bytes = it.toByteArray()
+                // A lone surrogate has no UTF-8 encoding.
+                val isValid = bytes.size in 1..query.getInt("max_word_size") && String(bytes) == it
+                if (stage == "count") it in listed
+                else isValid && buckets?.contains(computeBucket(bytes)) != false
+            }
+        for (word in selected.shuffled(SecureRandom()).take(MAX_WORD_COUNT)) {
+            when (stage) {
+                "count" -> vector[listed.getValue(word)]++
+                "locate" -> vector[computeBucket(word.toByteArray()).toInt()]++
+                else -> addSpelling(vector, word.toByteArray())
+            }
+        }
+    }
+
+    private fun addSpelling(vector: DoubleArray, word: ByteArray) {
+        val bucket = computeBucket(word)
+        var prefixHash = seed
+        for (byte in word.map { it.toLong() and 0xFF }) {
+            val code = mixBits(mixBits(prefixHash, bucket), roundIndex.toLong())
+            vector[(((code shr 1) + byte) % BUCKET_COUNT).toInt()] += 1.0 - 2 * (code and 1)
+            prefixHash = mixBits(prefixHash, byte)
+        }
+    }
+
+    private fun computeBucket(word: ByteArray) =
+        word.fold(seed) { hash, byte -> mixBits(hash, byte.toLong() and 0xFF) } % BUCKET_COUNT
+}
+
+private fun indexStrings(array: JSONArray) = (0 until array.length()).associateBy(array::getString)
+
+private fun mixBits(state: Long, value: Long): Long {
+    var mixed = ((state xor value) + 0x9E3779B9L) and LOW_BITS
+    mixed = ((mixed xor (mixed shr 16)) * 0x21F0AAADL) and LOW_BITS
+    mixed = ((mixed xor (mixed shr 15)) * 0x735A2D97L) and LOW_BITS
+    return mixed xor (mixed shr 15)
+}

@@ -1,0 +1,42 @@
+"""A device's part in a query's round: the app supplies values, which leave it only masked."""
+
+import asyncio
+import inspect
+from collections.abc import Awaitable, Callable
+
+import numpy as np
+
+from rookfl.client.results import UNSAFE_ASSIGNMENT, DeviceRefusalError
+from rookfl.client.training import Update
+from rookfl.core.masking.descriptor import MaskingError
+from rookfl.core.records.queries import QueryState
+from rookfl.core.secure.answers import Values, encode_answer, read_query_state
+from rookfl.core.settings.query import QueryConfig
+from rookfl.protocol.device import Assignment
+
+# None declines, which the servers see. A device without values should return an empty list.
+QueryFunction = Callable[[QueryConfig], Values | Awaitable[Values | None] | None]
+
+
+async def compute_answer(
+    get_values: QueryFunction, model_content: bytes, assignment: Assignment
+) -> Update | None:
+    """Return None if `get_values` declines."""
+    try:
+        state = read_query_state(model_content)
+    except MaskingError as error:
+        raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error
+    returned = await asyncio.to_thread(get_values, state.query)
+    values = await returned if inspect.isawaitable(returned) else returned
+    return None if values is None else create_answer(state, values, assignment)
+
+
+def create_answer(state: QueryState, values: Values, assignment: Assignment) -> Update:
+    try:
+        if not (secure := assignment.secure):
+            raise MaskingError(f"job {assignment.job_id!r} has no secure aggregation")
+        arguments = secure.descriptor, secure.correction, state, values
+        # The example count would reveal how many values the device has.
+        return Update(b"", 1, words=encode_answer(*arguments, np.random.default_rng()))
+    except MaskingError as error:
+        raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error

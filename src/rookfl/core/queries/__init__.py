@@ -1,0 +1,1 @@
+"""The servers' side of a federated query (journal/queries.md)."""

@@ -1,0 +1,104 @@
+"""The state that follows a round's noised sum. It is only post-processing, and costs no budget."""
+
+import math
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+
+from rookfl.core.queries.spelling import SpelledSum, Values, find_words
+from rookfl.core.records.queries import MAX_CANDIDATE_COUNT, QueryResult, QueryRow, QueryState
+from rookfl.core.secure.answers import BUCKET_COUNT, compute_bucket
+from rookfl.core.settings.query import QueryConfig
+from rookfl.tensors import Tensors
+
+# A round of the stage "spell" asks for the buckets above this many standard deviations of the
+# noise, within these limits. Too many weak words interfere, so that none is found.
+_MIN_STRENGTH = 3.5
+_MIN_SELECTED_COUNT, _MAX_SELECTED_COUNT = 100, 1500
+# In standard deviations of the noise, which reaches it with a probability of 0.13%.
+_MIN_WORD_COUNT = 3.0
+_CONFIDENCE_FACTOR = 1.96
+
+
+class RoundSum(NamedTuple):
+    """In the unit of a device's vector, where the largest weight is 1."""
+
+    values: Values
+    noise_deviation: float
+    weights: list[float]
+
+
+def advance_state(
+    state: QueryState, evidence: Tensors, total: RoundSum
+) -> tuple[QueryState, Tensors]:
+    """`evidence` has what earlier rounds have returned with their states."""
+    index, stages = state.round_index, state.query.stages
+    following = structs.replace(state, round_index=index + 1)
+    if index + 1 == len(stages):
+        result = QueryResult(state.query, len(total.weights), _list_rows(state, total))
+        return structs.replace(following, words=[], result=result), {}
+    if state.query.kind != "heavy-hitters":
+        return following, {}
+    evidence = evidence | {f"values.{index}": total.values / total.noise_deviation}
+    strengths, words, candidates = evidence["values.0"], list[str](), list[str]()
+    if state.stage == "spell":
+        evidence[f"is_selected.{index}"] = np.isin(np.arange(BUCKET_COUNT), state.buckets or [])
+        sums = [
+            SpelledSum(number, evidence[f"values.{number}"], evidence[f"is_selected.{number}"])
+            for number in range(1, index + 1)
+        ]
+        words, candidates = find_words(state, sums, strengths)
+    if following.stage == "count":
+        buckets, words = None, words + candidates
+    else:
+        buckets = _select_buckets(
+            strengths, {compute_bucket(state.seed, w.encode()) for w in words}
+        )
+    return structs.replace(following, buckets=buckets, words=words[:MAX_CANDIDATE_COUNT]), evidence
+
+
+def _select_buckets(strengths: Values, solved_buckets: set[int]) -> list[int]:
+    count = int(np.count_nonzero(strengths >= _MIN_STRENGTH))
+    ranking = [b for b in np.argsort(-strengths, kind="stable").tolist() if b not in solved_buckets]
+    return sorted(ranking[: min(max(count, _MIN_SELECTED_COUNT), _MAX_SELECTED_COUNT)])
+
+
+def _list_rows(state: QueryState, total: RoundSum) -> list[QueryRow]:
+    query, weight = state.query, math.fsum(total.weights)
+    shares, noise = (total.values / weight).tolist(), total.noise_deviation / weight
+    effective_count = weight * weight / math.fsum(item * item for item in total.weights)
+    if query.kind == "mean":
+        return [_estimate_mean(query, shares, noise, effective_count)]
+
+    def estimate_share(label: str | None, share: float) -> QueryRow:
+        share = min(max(share, 0.0), 1.0)
+        # A value from 0 to 1 with this mean has no larger variance.
+        variance = noise * noise + share * (1 - share) / effective_count
+        return QueryRow(label, share, _CONFIDENCE_FACTOR * math.sqrt(variance))
+
+    if query.kind == "histogram":
+        edges = pairwise([-math.inf, *query.bounds, math.inf])
+        bins = [f"[{low:.12g}, {high:.12g})" for low, high in edges]
+        return list(
+            map(estimate_share, bins if query.bounds else [*query.categories, None], shares)
+        )
+    rows = map(estimate_share, state.words, shares)
+    return sorted((r for r in rows if r.value >= _MIN_WORD_COUNT * noise), key=lambda r: -r.value)
+
+
+def _estimate_mean(
+    query: QueryConfig, shares: list[float], noise: float, effective_count: float
+) -> QueryRow:
+    """The mean is over the devices that have a value, whose share has noise too."""
+    low, high = query.bounds
+    radius, share = (high - low) / 2, shares[0] * math.sqrt(2)
+    min_share = share - _CONFIDENCE_FACTOR * noise * math.sqrt(2)
+    if min_share <= 0:
+        return QueryRow("mean", low + radius, radius)
+    mean = min(max(shares[1] / shares[0], -1.0), 1.0)
+    variance = 2 * noise * noise * (1 + mean * mean) / (min_share * min_share)
+    variance += (1 - mean * mean) / (effective_count * min(1.0, min_share))
+    error_bound = min(_CONFIDENCE_FACTOR * math.sqrt(variance), 1 + abs(mean))
+    return QueryRow("mean", low + radius * (1 + mean), radius * error_bound)

@@ -1,0 +1,190 @@
+"""A device's values as the words of a query's sum (journal/queries.md)."""
+
+import bisect
+import math
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
+from numbers import Real
+from typing import Annotated, Any, Literal
+
+import msgspec
+import numpy as np
+from msgspec import Meta
+from numpy.typing import NDArray
+
+from rookfl.core.config import PositiveInt
+from rookfl.core.masking.descriptor import Descriptor, MaskingError
+from rookfl.core.records.queries import MAX_CANDIDATE_COUNT, QueryState
+from rookfl.core.secure.encoding import EncodedUpdate
+from rookfl.core.secure.plans import TaskPlan
+from rookfl.core.settings.query import MAX_BIN_COUNT, QueryConfig, Stage
+from rookfl.tensors import Tensors, decode_tensors
+
+# With 24 bits each, a report stays below 100 KB.
+BUCKET_COUNT = 31_744
+# The value count and the bits of a report.
+STAGE_SIZES: dict[Stage, tuple[int, int]] = {
+    "locate": (BUCKET_COUNT, 24),
+    "spell": (BUCKET_COUNT, 24),
+    "count": (MAX_CANDIDATE_COUNT, 32),
+    "histogram": (MAX_BIN_COUNT, 32),
+    "mean": (64, 32),
+}
+# A device with more distinct words uses a sample, whose values do not round to 0.
+MAX_WORD_COUNT = 128
+
+_STATE_TENSOR_NAME = "query_state"
+
+Values = Iterable[str] | Iterable[float]
+
+
+class AnswerPlan(TaskPlan, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    task: Literal["query"]
+    # The word for 1. A device's vector has a norm of at most 1.
+    unit: Annotated[int, Meta(ge=1, lt=2**31)]
+    max_weight: PositiveInt
+
+
+def encode_query_state(state: QueryState) -> Tensors:
+    return {_STATE_TENSOR_NAME: np.frombuffer(msgspec.json.encode(state), np.uint8)}
+
+
+def decode_query_state(model: Tensors) -> QueryState:
+    """Raises `MaskingError` unless `model` is that of a query."""
+    try:
+        return _decode_state(model[_STATE_TENSOR_NAME].tobytes())
+    except (KeyError, msgspec.DecodeError) as error:
+        raise MaskingError(f"the model has no valid {_STATE_TENSOR_NAME}: {error}") from error
+
+
+def read_query_state(model_content: bytes) -> QueryState:
+    return decode_query_state(decode_tensors(model_content))
+
+
+def decode_answer_plan(descriptor: Descriptor) -> AnswerPlan:
+    """Raises `MaskingError` unless `descriptor` is that of a query."""
+    try:
+        plan = msgspec.json.decode(descriptor.plan, type=AnswerPlan)
+    except msgspec.DecodeError as error:
+        raise MaskingError(f"the descriptor's plan is invalid: {error}") from error
+    # The key holders' noise is calibrated to it.
+    if plan.max_norm < plan.unit + 1:
+        raise MaskingError(f"max_norm is {plan.max_norm:g}, which the plan's words can exceed")
+    return plan
+
+
+def encode_answer(
+    descriptor: Descriptor,
+    weight: int,
+    state: QueryState,
+    values: Values,
+    generator: np.random.Generator,
+) -> EncodedUpdate:
+    """Raises `MaskingError` for an unsafe round, and `TypeError` or `ValueError` for `values`."""
+    plan = decode_answer_plan(descriptor)
+    if weight > plan.max_weight:
+        raise MaskingError(f"correction is {weight}; max_weight is {plan.max_weight}")
+    sizes = descriptor.value_count, descriptor.bits
+    if state.round_index not in range(len(state.query.stages)) or sizes != STAGE_SIZES[state.stage]:
+        raise MaskingError(f"value_count and bits are {sizes}, which do not fit the query's state")
+    vector = create_vector(state, values, generator)
+    # Weights could only lower the signal of the stages that search for words.
+    factor = 1.0 if state.stage in ("locate", "spell") else weight / plan.max_weight
+    # The conversion rounds toward 0, so it lengthens no vector.
+    words = (vector * (plan.unit * factor)).astype(np.int32)
+    return EncodedUpdate(weight, words, np.zeros(0, np.int64))
+
+
+def create_vector(
+    state: QueryState, values: Values, generator: np.random.Generator
+) -> NDArray[np.float64]:
+    """Return a vector whose norm is at most 1, whatever `state` and `values` are."""
+    query, vector = state.query, np.zeros(STAGE_SIZES[state.stage][0])
+    checked = _check_values(query, values)
+    if not checked:
+        return vector
+    if state.stage == "mean":
+        low, high = query.bounds
+        mean = math.fsum(min(max(value, low), high) for value in checked) / len(checked)
+        vector[:2] = 1, 2 * (mean - low) / (high - low) - 1
+        return vector / math.sqrt(2)
+    if state.stage == "histogram":
+        indices = {name: index for index, name in enumerate(query.categories)}
+        for value in checked:
+            is_text = isinstance(value, str)
+            vector[
+                indices.get(value, len(indices)) if is_text else bisect.bisect(query.bounds, value)
+            ] += 1
+        return vector / len(checked)
+    for index, sign in _iterate_word_entries(state, checked, generator):
+        vector[index] += sign
+    return vector / max(1.0, math.sqrt(np.square(vector).sum()))
+
+
+def mix_bits(state: Any, value: Any) -> Any:
+    """Return the hash of two 32-bit integers. It works on NumPy arrays and in Numba too."""
+    mixed = ((state ^ value) + 0x9E3779B9) & 0xFFFFFFFF
+    mixed = ((mixed ^ (mixed >> 16)) * 0x21F0AAAD) & 0xFFFFFFFF
+    mixed = ((mixed ^ (mixed >> 15)) * 0x735A2D97) & 0xFFFFFFFF
+    return mixed ^ (mixed >> 15)
+
+
+def compute_bucket(seed: int, word: bytes) -> int:
+    for byte in word:
+        seed = mix_bits(seed, byte)
+    return seed % BUCKET_COUNT
+
+
+def iterate_spelling(seed: int, round_index: int, word: bytes) -> Iterator[tuple[int, int]]:
+    """Yield an index and a sign for each byte. They depend on the bucket and the earlier bytes."""
+    bucket, prefix_hash = compute_bucket(seed, word), seed
+    for byte in word:
+        code = mix_bits(mix_bits(prefix_hash, bucket), round_index)
+        yield ((code >> 1) + byte) % BUCKET_COUNT, 1 - 2 * (code & 1)
+        prefix_hash = mix_bits(prefix_hash, byte)
+
+
+def _iterate_word_entries(
+    state: QueryState, values: list[str], generator: np.random.Generator
+) -> Iterator[tuple[int, int]]:
+    seed, words = state.seed, sorted(set(values))
+    if state.stage == "count":
+        listed = {word: index for index, word in enumerate(state.words)}
+        words = [word for word in words if word in listed]
+    else:
+        buckets = range(BUCKET_COUNT) if state.buckets is None else set(state.buckets)
+        words = [
+            word
+            for word in words
+            if 0 < len(content := word.encode(errors="ignore")) <= state.query.max_word_size
+            # A lone surrogate has no UTF-8 encoding.
+            and content.decode() == word
+            and compute_bucket(seed, content) in buckets
+        ]
+    for index in generator.permutation(len(words))[:MAX_WORD_COUNT]:
+        if state.stage == "count":
+            yield listed[words[index]], 1
+        elif state.stage == "locate":
+            yield compute_bucket(seed, words[index].encode()), 1
+        else:
+            yield from iterate_spelling(seed, state.round_index, words[index].encode())
+
+
+def _check_values(query: QueryConfig, values: Values) -> list[Any]:
+    """No message has a value, because apps send their logs to servers."""
+    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+        raise TypeError(f"the query's function returned a {type(values).__name__}; expected a list")
+    checked: list[Any] = list(values)
+    expected_type, name = (Real, "numbers") if query.bounds else (str, "strings")
+    for value in checked:
+        if not isinstance(value, expected_type):
+            raise TypeError(f"the query's values have a {type(value).__name__}; expected {name}")
+        if query.bounds and value != value:
+            raise ValueError("the query's values have NaN; expected numbers")
+    return checked
+
+
+# The devices of a simulator process share it.
+@lru_cache(maxsize=2)
+def _decode_state(content: bytes) -> QueryState:
+    return msgspec.json.decode(content, type=QueryState)

@@ -1,0 +1,168 @@
+"""A query's bounded contributions, budget and estimates, and the remapping of a vocabulary."""
+
+import math
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from rookfl.core.config import JobConfig, QueryConfig
+from rookfl.core.masking.descriptor import Attempt, MaskingError
+from rookfl.core.masking.noise_plans import EVALUATION_SERIES, NoisePlan
+from rookfl.core.privacy import accounting
+from rookfl.core.queries.rounds import create_query_descriptor, derive_query_plan
+from rookfl.core.queries.stages import RoundSum, advance_state
+from rookfl.core.records.manifest import LearningState
+from rookfl.core.records.queries import QueryState
+from rookfl.core.secure.answers import create_vector, decode_answer_plan, encode_answer
+from rookfl.protocol.job_config import convert_job_config
+from rookfl.system.serialization.config_files import ConfigError
+from rookfl.tensors import InvalidModelError
+from rookfl.tensors.vocabulary import parse_vocabulary, remap_vocabulary
+
+HEAVY_HITTERS = QueryConfig("heavy-hitters", 1)
+HISTOGRAM = QueryConfig("histogram", 1, bounds=(3,))
+MEAN = QueryConfig("mean", 1, bounds=(0, 10))
+# That of a sum at epsilon 1 and delta 1e-8.
+NOISE_DEVIATION = 7.7
+
+
+def create_descriptor(state, invited_count=65_536):
+    config = JobConfig(query=state.query)
+    account = accounting.open_account(config.privacy, has_holder_noise=True)
+    noise = NoisePlan(accounting.create_noise_budget(config.privacy, account), EVALUATION_SERIES, 1)
+    plan = derive_query_plan(config, LearningState(1.0), {("en/0", 0): invited_count})
+    return create_query_descriptor(state.stage, plan, Attempt("query", 1, 0, ""), [], noise), noise
+
+
+def run_rounds(state, draw_values, device_count, generator):
+    evidence = {}
+    while state.result is None:
+        total = sum(create_vector(state, draw_values(), generator) for _ in range(device_count))
+        total += generator.normal(0, NOISE_DEVIATION, total.size)
+        state, evidence = advance_state(
+            state, evidence, RoundSum(total, NOISE_DEVIATION, [1.0] * device_count)
+        )
+        yield state
+
+
+@pytest.mark.parametrize("query", [HEAVY_HITTERS, MEAN])
+def test_all_rounds_together_have_the_budget(query):
+    _, noise = create_descriptor(QueryState(query, "query", 0))
+    assert noise.budget.is_exclusive
+    assert not noise.series.is_correlated
+    assert 0.99 < accounting.compute_budget_epsilon(noise.budget, query.delta) <= 1
+    assert noise.series.total_multiplier == pytest.approx(NOISE_DEVIATION, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("query", "round_index"),
+    [(HEAVY_HITTERS, 0), (HEAVY_HITTERS, 1), (HEAVY_HITTERS, 4), (HISTOGRAM, 1), (MEAN, 1)],
+)
+def test_no_values_exceed_the_norm_that_the_noise_covers(query, round_index):
+    source, generator = random.Random(round_index), np.random.default_rng(0)
+    words = ["".join(source.choices("aab🙂", k=source.randint(1, 9))) for _ in range(2000)]
+    state = QueryState(query, "query", 1, round_index, words=words)
+    descriptor, _ = create_descriptor(state)
+    plan = decode_answer_plan(descriptor)
+    pool = [-math.inf, -1e300, 0, 3, 10, 10**400, math.inf] if query.bounds else words
+    norms = []
+    for count in [0, 1, 1, 1, 2, 3, 4, 50, 5000]:
+        update = encode_answer(
+            descriptor, plan.max_weight, state, source.choices(pool, k=count), generator
+        )
+        norms.append(np.linalg.norm(update.body.astype(float)))
+    assert 0.95 * plan.unit < max(norms) <= plan.max_norm
+    # Every invited device can send the largest word, and the sum does not wrap around.
+    assert 65_536 * plan.unit < 2 ** (descriptor.bits - 1)
+
+    understated = descriptor.plan.replace(f'"max_norm":{plan.unit + 1}', '"max_norm":1')
+    with pytest.raises(MaskingError, match="max_norm is 1,"):
+        encode_answer(
+            msgspec.structs.replace(descriptor, plan=understated), 1, state, [], generator
+        )
+
+
+@pytest.mark.parametrize(
+    ("query", "values"),
+    [
+        (MEAN, ["secret"]),
+        (MEAN, [math.nan]),
+        (HEAVY_HITTERS, "secret"),
+        (HEAVY_HITTERS, [b"secret"]),
+    ],
+)
+def test_invalid_values_are_refused_without_being_quoted(query, values):
+    with pytest.raises((TypeError, ValueError), match="expected") as error:
+        create_vector(QueryState(query, "query", 0), values, np.random.default_rng(0))
+    assert "secret" not in str(error.value)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_common_words_are_found_and_rare_ones_are_never_decoded(seed):
+    source, generator = random.Random(seed), np.random.default_rng(seed)
+    alphabets = ["abcdefghijklmnopqrstuvwxyz'", "привет", "あいう🙂"]
+    common = ["".join(source.choices(alphabets[n % 3], k=4 + n % 3)) for n in range(12)]
+    common += ["a", "an", "antidisestablishmentaria"]
+
+    def draw_values():
+        rare = [f"secret{source.randrange(1000)}"]
+        return rare + [word for word in common if source.random() < 0.15]
+
+    states = list(
+        run_rounds(QueryState(HEAVY_HITTERS, "query", seed), draw_values, 2000, generator)
+    )
+
+    assert {row.label for row in states[-1].result.rows} == set(common)
+    assert not any("secret" in word for state in states for word in state.words)
+
+
+@pytest.mark.parametrize(("query", "expected"), [(HISTOGRAM, 0.3 * 0.5), (MEAN, 5.0)])
+def test_error_bounds_cover_the_true_value(query, expected):
+    generator, state = np.random.default_rng(0), QueryState(query, "query", 0, round_index=1)
+
+    def draw_values():
+        return [generator.uniform(0, 10)] if generator.random() < 0.5 else []
+
+    rows = [next(run_rounds(state, draw_values, 300, generator)).result.rows[0] for _ in range(150)]
+    errors, bounds = np.array([(abs(row.value - expected), row.error_bound) for row in rows]).T
+    assert np.mean(errors <= bounds) >= 0.9
+    assert np.mean(bounds) < 5 * np.mean(errors)
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        ({"query": {"kind": "mean", "epsilon": 1}}, "expected only two bounds"),
+        ({"query": {"kind": "mean", "epsilon": 1, "bounds": [1, 1]}}, "ascending"),
+        ({"query": {"kind": "histogram", "epsilon": 1, "categories": ["a", "a"]}}, "twice"),
+        ({"query": {"kind": "heavy-hitters", "epsilon": 0}}, "epsilon"),
+        ({"query": {"kind": "heavy-hitters", "epsilon": 1}, "max_version": 1}, "excludes"),
+    ],
+)
+def test_invalid_query_is_refused(table, message):
+    with pytest.raises(ConfigError, match=message):
+        convert_job_config(table)
+
+
+def test_remapping_keeps_each_words_values():
+    model = {"rows": np.float32([[1, 2], [3, 4], [8, 0]]), "columns": np.float32([[1, 3, 8]])}
+    words = parse_vocabulary("\ufeffc\r\nnew\u2028\r\na\r\nnew".encode(), "words.txt")
+    remapped = remap_vocabulary(model, ["a", "b", "c"], words, ["*"])
+    assert remapped["rows"].tolist() == [[8, 0], [4, 2], [1, 2], [4, 2]]
+    assert remapped["columns"].tolist() == [[8, 4, 1, 4]]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (b"", "line 1"),
+        (b"a\n\nb\n", "line 2"),
+        (b"a\nb\na", "'a' more than once"),
+        (b"\xff", "UTF-8"),
+    ],
+)
+def test_ambiguous_vocabulary_file_is_refused(content, message):
+    with pytest.raises(InvalidModelError, match=message):
+        parse_vocabulary(content, "words.txt")
