@@ -52,6 +52,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [step-size-control](step-size-control.md): Step sizes from the devices' updates
 - [measured-step-bounds](measured-step-bounds.md): A step exceeds the devices' own only where it was measured to be too short
 - [device-penalties](device-penalties.md): One fit for every penalty on the devices
+- [value-evidence](value-evidence.md): An unused value is told from a trained one by the noise of the others
 - [penalized-fine-tuning](penalized-fine-tuning.md): Fine-tuning with a penalty on the devices, against the devices' own objective
 - [biased-deltas](biased-deltas.md): A tensor whose deltas never stop predicting a gain keeps its step bound
 - [published-average](published-average.md): Publishing the average, and a second moment per value
@@ -206,7 +207,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [few-heavy-writers-miss-one-version](bugs/few-heavy-writers-miss-one-version.md): With few heavy writers, a single version can be over 3 points behind
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
-- [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 
 ## Limits
 
@@ -543,6 +543,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [salvage-revives-deleted-records](bugs/salvage-revives-deleted-records.md): A salvage of a damaged database revived records of deleted jobs
 - [salvage-saves-previous-job-record](bugs/salvage-saves-previous-job-record.md): After one flipped bit, `backup salvage` omitted the last version and exited with 0
 - [salvage-writes-unrestorable-backup](bugs/salvage-writes-unrestorable-backup.md): `backup salvage` exited with 0 and wrote a backup with a gap in its versions
+- [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [scattered-unused-values-are-erased](bugs/scattered-unused-values-are-erased.md): Any penalty on the devices erased the unused values of a matrix whose slices had grown
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
 - [second-process-deletes-temporary-files](bugs/second-process-deletes-temporary-files.md): A second process deleted a coordinator's temporary files

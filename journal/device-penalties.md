@@ -43,4 +43,4 @@ On ten other seeds of the final test, 673 of 676 cases with the strict limit pas
 They moved 23 to 70 times a penalty of 0.05%, which was under a tenth of the download's rounding error.
 
 - While a difference download is as coarse as the values, as in the first rounds of random or tiny weights, no sign or fit survives. Unused values then move by up to 3.4 times that rounding error. The test allows 4.
-- A shrinking value cannot be told from a trained one by itself. So fewer than 8 unused values of a vector, and unused values scattered through a wide matrix, [are amplified](bugs/scattered-unused-values-are-amplified.md).
+- A shrinking value cannot be told from a trained one by itself. So fewer than 8 unused values of a vector, and unused values scattered through a wide matrix, [were amplified](bugs/scattered-unused-values-are-amplified.md) until [a rule per value](value-evidence.md).

@@ -1,9 +1,9 @@
 # The default optimizer amplifies the penalty of unused values that no fit recognizes
 
-Status: open
+Status: fixed
 
-The [fit of the devices' penalty](../device-penalties.md) misses unused values that are scattered through a wide matrix, and those of a vector or narrow table that has few:
-under 8 always, and up to about 15% sometimes. They shrink by up to 10 × √(update count) times their penalty, as in format 5.
+The [fit of the devices' penalty](../device-penalties.md) missed unused values that are scattered through a wide matrix, and those of a vector or narrow table that has few:
+under 8 always, and up to about 15% sometimes. They shrank by up to 10 × √(update count) times their penalty, as in format 5.
 
 A tester (a model) measured the harm on a pretrained logistic regression with a 64 × 32 table of feature crosses, 30% or 78% of them unused, in single runs of 80 rounds with pooled gradients.
 
@@ -19,10 +19,11 @@ Few unused values of a vector changed by up to 26% in 100 rounds, which cost no 
 
 Centralized training with the same penalty [loses 23 points](../penalized-fine-tuning.md) on such features, so the amplification only reaches that result early.
 
-Such a value keeps the step bound, as `docs/optimizers.md` says. But with 3,000 updates it still moves by about 300 times its penalty: by 48 to 52% in 40 rounds, for a penalty worth 0.16%.
+Such a value kept the step bound. But with 3,000 updates it still moved by about 300 times its penalty: by 48 to 52% in 40 rounds, for a penalty worth 0.16%.
 
 **What was tried.** Every delta of a value without evidence of data was applied unamplified. Unused values then moved by exactly their penalty, except in the last row, and four small networks lost 0 to 2.4 points.
 But a trained value with a small, steady gradient toward 0 then stalls, also without any penalty: `test_lasting_rise_of_the_reported_loss_does_not_stall_training` kept an error of 0.24 (limit 0.15).
-Sums alone cannot tell the two apart. The variance of a value's deltas between devices could, but needs a second sum.
 
-**Tests,** in `tests/unit/core/optimizers/test_device_penalties.py`: the expected failure `test_scattered_unused_values_move_by_their_penalty`, `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` and `test_penalty_above_the_typical_gradient_keeps_the_step_bound`.
+**Fix.** Such a delta is unamplified [only while it is within the measured noise, or shares a penalty](../value-evidence.md). That entry also has the one case that still keeps the step bound.
+
+**Tests,** in `tests/unit/core/optimizers/test_device_penalties.py`: `test_scattered_unused_values_move_by_their_penalty` and the three after it.

@@ -22,6 +22,6 @@ The networks were trained on pooled gradients without metrics. Each entry is the
 Growth only and 2 × the RMS fail `tests/unit/core/optimizers/test_low_device_rate.py`, whose values shrink steadily. With 0.5, a penalty 10 times as large left the table 58.7 instead of 76.8.
 A comparison with the values that have never shrunk gave 84.6 there, but needs a second bit and a test of their number.
 
-The penalty is [still amplified within the bound](scattered-unused-values-are-amplified.md).
+The penalty was [still amplified within the bound](scattered-unused-values-are-amplified.md).
 
-Test: `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` in `tests/unit/core/optimizers/test_device_penalties.py`.
+Test: `test_scattered_unused_values_move_by_their_penalty` in `tests/unit/core/optimizers/test_device_penalties.py`.

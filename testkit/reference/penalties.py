@@ -82,7 +82,7 @@ def _evaluate_penalty(changes, weights, amounts, factors, min_magnitude):
     return np.where(is_certain, -amounts * np.sign(weights), uncertain) - factors * weights
 
 
-def fit_common_penalty(delta, values, grid_error):
+def fit_common_penalty(delta, values, grid_error, min_count=8):
     sample = np.arange(0, delta.size, 1 + 2 * (delta.size // 4096))
     sample = sample[delta[sample] * values[sample] != 0]
     if not sample.size:
@@ -98,7 +98,7 @@ def fit_common_penalty(delta, values, grid_error):
             neighbors = np.searchsorted(ordered, 3 * ordered) - np.searchsorted(
                 ordered, ordered / 3
             )
-            counts *= (ordered < 0.05) & (counts >= 8 + 2 * tolerance * neighbors)
+            counts *= (ordered < 0.05) & (counts >= min_count + 2 * tolerance * neighbors)
             if counts.any():
                 lower = ordered[counts.argmax()]
                 is_near = (lower <= np.abs(ratios)) & (np.abs(ratios) < (1 + tolerance) * lower)

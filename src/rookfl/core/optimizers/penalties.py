@@ -62,7 +62,7 @@ def estimate_penalty(
 ) -> Array:
     """Return the part of a tensor's `delta`, the mean of `count` updates, that is a penalty."""
     if is_narrow(delta.shape):
-        penalty = fit_common_penalty(delta.ravel(), parameters.ravel(), grid_error)
+        penalty = fit_common_penalty(delta.ravel(), parameters.ravel(), grid_error, MIN_SLICE_SIZE)
         return penalty.reshape(delta.shape)
     layouts = _list_layouts(delta.shape)
     penalty, best_shares, statistics = np.zeros(delta.shape), np.zeros(delta.shape), []
@@ -225,8 +225,8 @@ def _compute_penalty(
 
 
 @numba.njit(nogil=True, cache=True)
-def fit_common_penalty(delta: Array, values: Array, grid_error: float) -> Array:
-    """Return the one penalty that many values' deltas match, for those values."""
+def fit_common_penalty(delta: Array, values: Array, grid_error: float, min_count: int) -> Array:
+    """Return the one penalty that at least `min_count` values' deltas match, for those values."""
     penalty, stride = np.zeros(len(delta)), 1 + 2 * (len(delta) // (2 * _MAX_SAMPLE_SIZE))
     changes, sample = delta[::stride].copy(), values[::stride].copy()
     is_changed = changes * sample != 0
@@ -234,7 +234,7 @@ def fit_common_penalty(delta: Array, values: Array, grid_error: float) -> Array:
         return penalty
     changes, sample = changes[is_changed], sample[is_changed]
     median = np.median(np.abs(sample))
-    is_member = _find_cluster(-changes * np.sign(sample), np.abs(sample), median)
+    is_member = _find_cluster(-changes * np.sign(sample), np.abs(sample), median, min_count)
     if not is_member.any():
         return penalty
     amount, factor = _fit_penalty(changes[is_member], sample[is_member], 0.0)
@@ -248,14 +248,16 @@ def fit_common_penalty(delta: Array, values: Array, grid_error: float) -> Array:
 
 
 @numba.njit(nogil=True, cache=True)
-def _find_cluster(shrinkages: Array, magnitudes: Array, median: float) -> NDArray[np.bool_]:
+def _find_cluster(
+    shrinkages: Array, magnitudes: Array, median: float, min_count: int
+) -> NDArray[np.bool_]:
     """Return the most values that one mixture of L1 and L2 shrinks alike, if gradients cannot."""
     is_member = np.zeros(len(shrinkages), np.bool_)
     for tolerance in _CLUSTER_TOLERANCES:
         best_count = 0
         for offset in _MIXTURE_OFFSETS * median:
             ratios = shrinkages / (offset + magnitudes) * (offset + median) / median
-            count, lower = _find_dense_range(ratios, tolerance)
+            count, lower = _find_dense_range(ratios, tolerance, min_count)
             if count > best_count:
                 is_near = (np.abs(ratios) >= lower) & (np.abs(ratios) < (1 + tolerance) * lower)
                 if np.sum(is_near) - count < _MAX_GROWING_SHARE * count:
@@ -266,7 +268,7 @@ def _find_cluster(shrinkages: Array, magnitudes: Array, median: float) -> NDArra
 
 
 @numba.njit(nogil=True, cache=True)
-def _find_dense_range(ratios: Array, tolerance: float) -> tuple[int, float]:
+def _find_dense_range(ratios: Array, tolerance: float, min_count: int) -> tuple[int, float]:
     """Return the size and the least of the largest cluster of `ratios`, or 0 if there is none."""
     ordered = np.sort(ratios[ratios > 0])
     max_count, lower, first, stop, last = 0, 0.0, 0, 0, 0
@@ -278,6 +280,6 @@ def _find_dense_range(ratios: Array, tolerance: float) -> tuple[int, float]:
         while last < len(ordered) and ordered[last] < _NEIGHBORHOOD * ratio:
             last += 1
         # Gradients put about a third of this number within the tolerance.
-        if stop - start >= max(max_count + 1, MIN_SLICE_SIZE + 2 * tolerance * (last - first)):
+        if stop - start >= max(max_count + 1, min_count + 2 * tolerance * (last - first)):
             max_count, lower = stop - start, ratio
     return max_count, lower

@@ -15,7 +15,6 @@ from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
 from rookfl.protocol.encodings import decode_quantized, encode_quantized, find_exact_tensors
 from rookfl.tensors import encode_tensors
 from rookfl.tensors.quantization import BLOCK_SIZE, CODE_BITS, dequantize_values, quantize_values
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 ROUND_COUNT = 25
 # Each of these deltas stands for an equal share of the updates, which round independently.
@@ -93,8 +92,10 @@ def train_table(case, generator):
     rate, strength = RATES[case.rate]
     initial, noise = generator.normal(0, deviation, (2, *shape)).astype(np.float32)
     target = initial + noise / 2 if case.start == "pretrained" else noise * 0.3 / deviation
-    is_used = generator.permutation(shape[axis])[np.indices(shape)[axis]]
-    is_used = is_used >= case.unused_share * shape[axis]
+    # Without an axis, each value is an entry.
+    entries = np.arange(initial.size).reshape(shape) if axis is None else np.indices(shape)[axis]
+    entry_count = entries.max() + 1
+    is_used = generator.permutation(entry_count)[entries] >= case.unused_share * entry_count
     metrics = {"accuracy": 0.01, "loss": 4.6} if case.start == "random" else {}
     config = JobConfig(upload_encoding=case.encoding)
     is_exact = find_exact_tensors(
@@ -162,28 +163,42 @@ def train_feature_weights(shape, unused_count, update_count, penalty_factor):
     return np.linalg.norm((weights - initial)[unused]) / penalty, after / before
 
 
-# The unused values of a wide matrix that fill no slice, and too few of a vector for a fit.
-UNFITTED_LAYOUTS = [((64, 32), 600), ((64, 32), 1600), ((64,), 5)]
+# The unused values of a wide matrix that fill no slice, and too few of a vector for its fit.
+UNFITTED_LAYOUTS = [((64, 32), 600), ((64, 32), 1600), ((64,), 5), ((64,), 1)]
 
 
+@pytest.mark.parametrize("penalty_factor", [4e-6, 4e-5])
 @pytest.mark.parametrize("update_count", [20, 3000])
 @pytest.mark.parametrize(("shape", "unused_count"), UNFITTED_LAYOUTS, ids=str)
-def test_penalty_that_no_fit_recognizes_keeps_the_step_bound(shape, unused_count, update_count):
-    amplification, error_ratio = train_feature_weights(shape, unused_count, update_count, 4e-6)
-    assert amplification < 10 * math.sqrt(update_count)
+def test_scattered_unused_values_move_by_their_penalty(
+    shape, unused_count, update_count, penalty_factor
+):
+    arguments = shape, unused_count, update_count, penalty_factor
+    amplification, error_ratio = train_feature_weights(*arguments)
+    assert amplification <= 3
     assert error_ratio < 0.9
 
 
-@mark_known_bug("scattered-unused-values-are-amplified")
-@pytest.mark.parametrize(("shape", "unused_count"), UNFITTED_LAYOUTS, ids=str)
-def test_scattered_unused_values_move_by_their_penalty(shape, unused_count):
-    amplification, _ = train_feature_weights(shape, unused_count, 3000, 4e-6)
-    with expect_bug():
-        assert amplification <= 3
+def test_few_unused_values_whose_penalty_exceeds_the_noise_move_by_it():
+    amplification, error_ratio = train_feature_weights((64,), 5, 3000, 4e-4)
+    assert amplification <= 3
+    assert error_ratio < 0.9
 
 
-@pytest.mark.parametrize("unused_count", [600, 1600])
-def test_penalty_above_the_typical_gradient_keeps_the_step_bound(unused_count):
-    amplification, error_ratio = train_feature_weights((64, 32), unused_count, 3000, 4e-5)
+def test_penalty_that_exceeds_the_noise_among_many_gradients_keeps_the_step_bound():
+    amplification, _ = train_feature_weights((64, 32), 5, 3000, 4e-5)
     assert amplification * 40 * 4e-5 < 1 - (1 - 10 * math.sqrt(3000) * 4e-5) ** 40
-    assert error_ratio < 0.9
+
+
+@pytest.mark.parametrize("has_differences", [False, True])
+@pytest.mark.parametrize(("update_count", "encoding"), [(20, "int8"), (3000, "int4")])
+@pytest.mark.parametrize("penalty", PENALTIES)
+def test_scattered_unused_values_move_by_their_penalty_with_rounded_transfers(
+    penalty, update_count, encoding, has_differences
+):
+    layout = (64, 32), None
+    case = Case(penalty, update_count, encoding, "pretrained", "low", has_differences, layout, 0.3)
+    change, penalty_norm, copy_error, error_ratio = train_table(case, np.random.default_rng(0))
+    assert error_ratio < 0.6
+    # A difference download can flip the sign of a value near 0, which then seems to grow.
+    assert change <= 3 * penalty_norm + has_differences * copy_error / 2

@@ -14,10 +14,14 @@ FORMAT_5_OPTIMIZER = LegacyOptimizer(JobConfig().optimizer, get_rules(JobConfig(
 
 
 def evaluate_training(task, devices, round_count):
-    """Return the scores of federated and of centralized training."""
+    """Return the scores of federated and of centralized training.
+
+    The penalty of a table's unused cells is left out, since it must not be minimized.
+    """
     federated = train_federated(task, devices, OPTIMIZER, round_count)[-1]
     centralized = train_centrally(task, devices, task.initial, task.draw_new_examples)
-    return task.evaluate_model(federated, devices), task.evaluate_model(centralized, devices)
+    is_counted = task.new_frequencies > 0 if isinstance(task, CrossTask) else True
+    return (task.evaluate_model(is_counted * item, devices) for item in (federated, centralized))
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,55 @@
+# An unused value is told from a trained one by the noise of the others
+
+## Problem
+
+[Unused values that fill no slice](bugs/scattered-unused-values-are-amplified.md) moved by about 300 times their penalty with 3,000 updates.
+Leaving every value without evidence of data unamplified had stalled the trained values that shrink steadily.
+
+## Rule
+
+`core/optimizers/evidence.py`. The evidence bit is as before: the value has grown, or has shrunk by more than the largest RMS of its tensor's growing deltas. Without it, a delta is applied as it is in two cases:
+
+1. **It is within the noise,** which is 1.48 times the median of the round's growing deltas. A trained value that small soon grows by chance. The limit falls as the other values converge, which releases a steady gradient.
+   That covers any number of unused values, and deltas that upload rounding has blurred beyond any fit.
+2. **It shares a penalty** with at least two other values without evidence. Such a penalty is above the noise, so rounding leaves its cluster sharp. Values with evidence are no longer in the way, and a match by chance costs one round.
+
+A job that starts at chance level takes the same steps as before.
+
+## Options
+
+A second sum was the first idea, and was rejected by reasoning:
+
+| Measurement | Why not |
+|---|---|
+| The variance between devices | A penalty grows with the device's step count, and int4 rounds it to 0 or a whole unit, so an unused value has a variance too. It doubles the additions and the checkpoints, and a secure job has none. |
+| Two half-sums, by a bit of the pseudonym | Exact and independent of the order, with the same costs. Two consecutive rounds already are two independent samples. |
+| One bit per value: some device made it grow | One faulty device sets every bit, and devices that agree set none. |
+| The difference of two consecutive rounds | It needs one more model size of state, and the ratio of the rounds' step counts, which a single value cannot give. |
+
+The built variants ran 200 drawn cases of `train_table` in `test_device_penalties.py`, with pretrained weights, six scattered layouts, every encoding, and 20 or 3,000 updates.
+A case fails above 3 times its penalty, or if the used values keep 0.6 of their error. The last column is the loss after 60 rounds of a 64 × 32 table with Zipf frequencies and no penalty, which shows stalled values.
+
+| Noise limit, in medians | Values that must share a penalty | Failed | Loss |
+|---|---|---|---|
+| 0 | 8 | | 0.5716 |
+| 1 | 8 | 15 | 0.5717 |
+| 2 | 8 | 9 | |
+| 3 | 8 | | 0.5763 |
+| 2 | 3 | 7 | 0.5753 |
+| 2 | 3, with the growing values in the fit | 2 | 0.5765 |
+| **1.48** | **The same** | **4** | **0.5734** |
+
+- Wrong guess: that the fit needs only the values without evidence. All of those shrink, so the equal deltas of Adam looked like an L1 penalty, and four cases stalled. With the growing values, the fit sees that as many go the other way.
+- The limit of 2 gave 0.1503 in `test_lasting_rise_of_the_reported_loss_does_not_stall_training` (limit 0.15). Over 12 seeds its mean was 0.138, against 0.137 before and 0.134 with 1.48.
+- With 78% of a table unused, its rows' fits were slightly off, and their remainder was amplified to 3.7 times the penalty. The shared penalty now replaces a slice's fit where it is closer. The table above predates that.
+
+## What remains
+
+- The four failed cases have difference downloads, which flip the sign of values near 0. They moved by 0.12 to 0.87 times the download's rounding error.
+- A penalty above the noise that too few values share counts as a gradient, and keeps the step bound. With 5 unused values among 2,048, and a penalty as large as the typical gradient, they moved by 190 times that penalty.
+  With 5 of 64 they move by 0.99 times even a tenfold penalty. No single sum can tell such a value from a trained one.
+
+## Changed tests
+
+`test_sgd_devices_minimize_their_penalized_objective[crosses]` counted the penalty of unused cells, so it required that they be erased. It now compares the used cells with the same limit: 0.628 against 0.609 centrally.
+The unused cells keep 89% of their norm, where their penalty alone leaves 88%. Two tests of the step bound became cases of the stricter test, whose limit is 3 times the penalty.
