@@ -104,6 +104,27 @@ def apply_factor(plan: DirectionPlan, weight: int, stratum: str, direction_class
     return min(_multiply_weight(weight, factor), plan.max_correction_weight)
 
 
+def offset_mixed_classes(entries: Sequence[UpdateEntry], example_counts: Values) -> Values:
+    """Return the text by which to fit the classes (journal/mixed-direction-classes.md).
+
+    A light writer in a class of heavy ones takes a part of their weight. So the counts move toward
+    their power 5/4, until the writers of more than the mean count would have their text's share.
+    """
+    classes = Feature("class", (entry.direction_class for entry in entries))
+    steps = np.array([entry.weight * max(1, entry.step_count) for entry in entries], np.float64)
+    total = math.fsum(example_counts)
+    is_heavy = example_counts > total / len(entries)
+    heavy_shares = classes.sum_by_level(steps * is_heavy) / classes.sum_by_level(steps)
+    powers = example_counts * np.sqrt(np.sqrt(example_counts))
+    differences = powers * (total / math.fsum(powers)) - example_counts
+    shortfall = math.fsum(example_counts * (is_heavy - heavy_shares[classes.indices]))
+    max_gain = math.fsum(differences * heavy_shares[classes.indices])
+    if shortfall <= 0 or max_gain <= 0:
+        return example_counts
+    counts: Values = example_counts + min(1.0, shortfall / max_gain) * differences
+    return counts
+
+
 def advance_directions(
     config: JobConfig,
     state: LearningState,
@@ -114,7 +135,7 @@ def advance_directions(
     example_counts: Values,
     prior_count: float = _PRIOR_DEVICE_COUNT,
 ) -> DirectionState | UnsetType:
-    """`state` is the result of `measured_weights.advance_state` for the same arguments."""
+    """`state` is the result of `measured_weights.advance_state` for the same round."""
     # Later rounds erase the bias of those in which the model still improves quickly.
     has_started = state.directions or not state.convergence or state.convergence.level > 0
     if not (has_started and has_direction_classes(config)):

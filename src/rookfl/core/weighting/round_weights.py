@@ -66,10 +66,12 @@ def advance_weights(
 ) -> LearningState:
     """Return `state`, whose `convergence` already includes the round, with its statistics."""
     rows = completion.create_cell_rows(sorted(plan.cell_counts))
-    inputs = rows, measured_weights.cap_example_counts(entries)
-    state = measured_weights.advance_state(config, state, plan, entries, *inputs)
+    counts = measured_weights.cap_example_counts(entries)
+    state = measured_weights.advance_state(config, state, plan, entries, rows, counts)
+    if plan.directions:
+        counts = direction_classes.offset_mixed_classes(entries, counts)
     directions = direction_classes.advance_directions(
-        config, state, plan, entries, sketch_sums, *inputs
+        config, state, plan, entries, sketch_sums, rows, counts
     )
     if directions and plan.directions:
         class_counts = direction_classes.count_classes(entries)

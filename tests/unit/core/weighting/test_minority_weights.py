@@ -76,3 +76,12 @@ def test_class_of_very_light_writers_does_not_halve_the_weight_limit(monkeypatch
 
     monkeypatch.setattr(fleet, "draw_deltas", draw_three_dialects)
     assert fleet.run_rounds().get_share(fleet.is_heavy) > 0.4
+
+
+def test_light_writers_in_the_top_class_take_no_weight_from_the_heavy_ones():
+    fleet = direction_fleet.Fleet(dialect_strength=1)
+    fleet.is_heavy = np.arange(len(fleet.counts)) % 7 == 0
+    fleet.counts = np.where(fleet.is_heavy, 512, 64).tolist()
+    # Classes that count as their text would give 53%.
+    assert fleet.run_rounds().get_share(fleet.is_heavy) == pytest.approx(4 / 7, abs=0.015)
+    assert fleet.verify_manifest(fleet.manifest).is_rederived
