@@ -8,6 +8,7 @@ from msgspec import structs
 
 from rookfl.client import Outcome, TrainingResult
 from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.protocol.errors import ProtocolError
 from rookfl.tensors import encode_tensors
 from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, list_update_ids
@@ -36,16 +37,26 @@ def job(cluster, transport):
     return Job(cluster, transport)
 
 
-async def run_round(job, reads_is_summed=True):
-    """Return the result of each device's SDK, and the ended round. Installed apps lack the flag."""
+def remove_flag(assignment):
+    """Return what a client of 0.5 reads."""
+    return structs.replace(assignment, secure=structs.replace(assignment.secure, is_summed=False))
+
+
+def remove_flag_and_setting(assignment):
+    training = dict(assignment.training)
+    del training["device_is_in_earlier_sum"]
+    return structs.replace(remove_flag(assignment), training=training)
+
+
+async def run_round(job, edit_assignment=lambda assignment: assignment):
+    """Return the result of each device's SDK, and the ended round."""
 
     def train(model, settings):
         return TrainingResult({name: x + 1 for name, x in model.items()}, 8)
 
     devices = await job.open_round()
-    for device in [] if reads_is_summed else devices:
-        secure = structs.replace(device.assignment.secure, is_summed=False)
-        device.assignment = structs.replace(device.assignment, secure=secure)
+    for device in devices:
+        device.assignment = edit_assignment(device.assignment)
     results = await asyncio.gather(
         *(device.client.complete_assignment(device.assignment, train) for device in devices)
     )
@@ -64,7 +75,7 @@ async def test_equal_list_cannot_isolate_the_device_whose_data_changed(job):
     assert ended.update_count == 0
     await wait_for_blocked_reason(job, BLOCKED_REASON)
 
-    results, ended = await run_round(job, reads_is_summed=False)
+    results, ended = await run_round(job, remove_flag_and_setting)
 
     assert {result.outcome for result in results} == {Outcome.REFUSED}
     assert "in an earlier sum of the same model" in results[0].error.message
@@ -190,6 +201,8 @@ async def test_device_of_an_earlier_sum_does_not_train(job, privacy):
         summed, job.devices = fleet[: 3 * sum_count], fleet[3 * sum_count :]
         await asyncio.gather(job.open_round(), *(device.join_round() for device in summed))
         for device in summed:
+            with pytest.raises(ProtocolError, match="'device_is_in_earlier_sum' differs"):
+                device.client.check_assignment(remove_flag(device.assignment))
             result = await device.client.complete_assignment(device.assignment, pytest.fail)
             assert result.outcome is Outcome.DECLINED
             assert "in an earlier sum of the same model" in result.error.message

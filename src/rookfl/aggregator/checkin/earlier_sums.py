@@ -9,9 +9,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import pairwise
 
+from msgspec import structs
+
 from rookfl.aggregator.caches import JobCaches
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
+from rookfl.protocol.device import Assignment
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.tasks import start_task
@@ -80,6 +83,20 @@ class EarlierSums:
     def _evict_search(self, job_id: str, before: Job | None, job: Job | None) -> None:
         if job_id in self._searches and not (before and job and before.latest == job.latest):
             del self._searches[job_id]
+
+
+def mark_as_summed(assignment: Assignment) -> Assignment:
+    """Make every client decline the training of a secure job's model before it downloads.
+
+    Those of 0.5 ignore `is_summed`, but decline a training setting that the descriptor lacks.
+    """
+    if assignment.secure is None or assignment.evaluated_models:
+        return assignment
+    return structs.replace(
+        assignment,
+        secure=structs.replace(assignment.secure, is_summed=True),
+        training=assignment.training | {"device_is_in_earlier_sum": True},
+    )
 
 
 def _get_tensor_digest(record: VersionRecord) -> str:

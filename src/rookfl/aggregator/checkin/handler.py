@@ -15,7 +15,7 @@ from rookfl.aggregator.checkin.decision import (
 )
 from rookfl.aggregator.checkin.deferred_devices import DeferredDeviceTracker
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
-from rookfl.aggregator.checkin.earlier_sums import EarlierSums
+from rookfl.aggregator.checkin.earlier_sums import EarlierSums, mark_as_summed
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
 from rookfl.aggregator.checkin.holds import HoldTimeouts
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
@@ -345,9 +345,8 @@ class CheckInService:
         )
         if assignment and slots:
             assignment = structs.replace(assignment, slots=slots)
-        if is_summed and assignment and assignment.secure:
-            secure = structs.replace(assignment.secure, is_summed=True)
-            assignment = structs.replace(assignment, secure=secure)
+        if is_summed and assignment:
+            assignment = mark_as_summed(assignment)
         if assignment is None or device.membership.round.evaluation_id:
             return assignment
         return Pending() if self._is_rerouted(target) else assignment
