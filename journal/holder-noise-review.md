@@ -69,4 +69,4 @@ The baseline's accuracy is 0.55 there. At 0.2, the same intervals need nearly th
 - One faulty holder can stop a job, or use up its rounds, by stating a large last index. It learns nothing by that.
 - The report is the coordinators' record. `rookfl verify` checks the signatures behind it, and only the holders' operators know that `job_budgets` was never removed.
 - An enrollment service that gives one device a second ID gives it a second budget.
-- The fault test has no masked evaluations.
+- The fault test masks evaluations (`--secure-job first --evaluations`) only in a job without noise, whose results can be checked exactly.

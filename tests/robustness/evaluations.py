@@ -6,15 +6,19 @@ Its requests are not recorded. Each result is compared with the phones' outcomes
 import asyncio
 import math
 import random
+import secrets
 from collections import Counter, defaultdict
 from contextlib import suppress
 
 import numpy as np
 
+from rookfl.auth.enrollment import issue_enrolled_token
 from rookfl.auth.tokens import issue_device_token
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.http.transport import Transport
 from rookfl.client.operator import OperatorClient
+from rookfl.client.secure.device import SecureDevice
+from rookfl.client.secure.history import ReportHistory
 from rookfl.client.training import TrainingResult
 from rookfl.core.config import JobConfig
 from rookfl.core.records.quality import FleetEvaluation
@@ -97,8 +101,13 @@ class EvaluationLoad:
             return TrainingResult(model, 1 + index, metrics=metrics)
 
         target, generator = self._target, random.Random(index)
-        token = issue_device_token(target.device_key, f"evaluator-{index}")
-        client = AsyncDeviceClient(target.urls, self._job_id, token, self._transport)
+        device_id, secure = f"evaluator-{index}", None
+        if self._config.secure_aggregation:
+            secure = SecureDevice(secrets.token_bytes(32), ReportHistory(), holder_keys=None)
+            token = issue_enrolled_token(target.device_key, device_id, secure.public_key)
+        else:
+            token = issue_device_token(target.device_key, device_id)
+        client = AsyncDeviceClient(target.urls, self._job_id, token, self._transport, secure=secure)
         deadline_seconds = self._config.deadline_seconds
         while True:
             with suppress(ProtocolError):

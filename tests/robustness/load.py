@@ -30,7 +30,7 @@ from rookfl.client.http.transport import HttpTransport
 from rookfl.client.operator import OperatorClient
 from rookfl.core.config import JobConfig
 from rookfl.protocol.errors import ProtocolError
-from rookfl.protocol.job_config import convert_job_config
+from rookfl.protocol.job_config import change_job_config, convert_job_config
 from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.scenario import Scenario
 from rookfl.system.process.file_limit import raise_file_limit
@@ -202,7 +202,12 @@ async def _run_operator(
 
 
 async def _run_evaluations(settings: LoadSettings, run: Run, end_event: asyncio.Event) -> None:
-    config = create_scaled_config(_EVALUATION_COHORT_SIZE, run.config.deadline_seconds, None, None)
+    is_secure = run.config.secure_aggregation is not None
+    arguments = _EVALUATION_COHORT_SIZE, run.config.deadline_seconds, None, None, is_secure
+    config = create_scaled_config(*arguments)
+    if is_secure:
+        # A slice of this cohort would be too small for the key holders.
+        config = change_job_config(config, {"secure_aggregation": {"slice_count": 1}})
     async with HttpTransport(settings.target.ca_file) as transport:
         operator = OperatorClient(
             settings.operator_urls,
@@ -282,7 +287,7 @@ def record_history(
         bool, typer.Option(help="Keep int8 downloads until a phone has downloaded a difference.")
     ] = False,
     has_evaluations: Annotated[
-        bool, typer.Option("--evaluations", help="Also run a job with evaluation rounds.")
+        bool, typer.Option("--evaluations", help="Add a job with evaluations, masked if this is.")
     ] = False,
     compresses_history: Annotated[
         bool, typer.Option("--compress", help="A script's at_accepted_count then never holds.")
