@@ -6,12 +6,13 @@ from rookfl.aggregator.downloads.derivation import FileDeriver
 from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.aggregator.downloads.scored_models import ScoredModelCache
 from rookfl.core.records.identifiers import BlobId
-from rookfl.core.records.releases import list_pinned_models, select_release
+from rookfl.core.records.releases import list_pinned_models
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_routes import is_routed, route_release
 from rookfl.core.settings.targeting import DeviceProfile
 from rookfl.protocol import device
 from rookfl.protocol.device import ModelVersion
-from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
+from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError, UnavailableError
 from rookfl.storage.state.view import ClusterView
 
 
@@ -35,16 +36,21 @@ class ModelService:
     async def read_release(
         self, job_id: str, device_id: str, highest_release: int, profile: DeviceProfile
     ) -> device.ServedRelease:
-        history = (await self._view.read_job(job_id)).releases
-        release = select_release(history, job_id, device_id, highest_release, profile)
-        if highest_release > release.number:
-            message = f"highest_release is {highest_release}; the release is {release.number}"
+        entry, snapshot = await self._view.read_job(job_id), self._view.snapshot
+        for blocked_id, reason in snapshot.unreadable_jobs.items():
+            targeting = (entry.routes or {}).get(blocked_id)
+            if targeting and is_routed(targeting, device_id, profile):
+                raise UnavailableError(f"job {blocked_id!r} is blocked: {reason}")
+        jobs = snapshot.jobs.values()
+        job_id, release, number = route_release(entry, jobs, device_id, highest_release, profile)
+        if highest_release > number:
+            message = f"highest_release is {highest_release}; the release is {number}"
             raise RetryableError(ErrorCode.VERSION_BEHIND, message)
         if (model := release.model) is None:
-            return device.ServedRelease(release.number, None)
+            return device.ServedRelease(number, None, job_id, release.number)
         file = model.served_file
         description = self._artifacts.describe_file(job_id, model.version, file.digest, file.size)
-        return device.ServedRelease(release.number, description)
+        return device.ServedRelease(number, description, job_id, release.number)
 
     async def load_encrypted_file(self, name: str) -> tuple[str, memoryview]:
         """Return the job ID and the ciphertext of a file's name on the CDN."""

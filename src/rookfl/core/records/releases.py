@@ -93,6 +93,9 @@ class Release(Struct, frozen=True):
     # The model's shapes differ from the releasing job's, so an app may be unable to load it.
     has_other_shapes: bool | UnsetType = UNSET
 
+    def has_same_files(self, other: "Release") -> bool:
+        return self.model is not None and self.model.has_same_weights(other.model)
+
     def is_for_device(self, profile: DeviceProfile) -> bool:
         """An app that names a job can load that job's shapes, whatever it does not declare."""
         return not self.targeting or matches_profile(

@@ -92,7 +92,8 @@ def update_route(entry: Job, job: Job) -> Job:
     """Return `entry` with the current route of `job`, or `entry` itself if it has that."""
     routes = dict(entry.routes or {})
     routes.pop(job.job_id, None)
-    if job.targeting and job.targeting.entry_job == entry.job_id and not job.is_finished:
+    has_devices = not job.is_finished or list_pinned_models(job.releases)
+    if job.targeting and job.targeting.entry_job == entry.job_id and has_devices:
         routes[job.job_id] = job.targeting
     is_current = routes == (entry.routes or {})
     return entry if is_current else structs.replace(entry, routes=routes or UNSET)
@@ -100,7 +101,8 @@ def update_route(entry: Job, job: Job) -> Job:
 
 def list_changed_sources(jobs: Mapping[str, Job], job: Job) -> list[Job]:
     """Return the other jobs whose pins or routes change when `job` is written."""
-    job_ids = {dependency.job_id for dependency in list_dependencies(job)}
+    job_ids = {job.targeting and job.targeting.entry_job}
+    job_ids |= {dependency.job_id for dependency in list_dependencies(job)}
     return [
         updated
         for source in jobs.values()

@@ -78,8 +78,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     releases: History = ()
     # By the ID of another job: the versions of this one that its releases and evaluations need.
     release_pins: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)
-    # By the ID of an unfinished job that has this entry job: a copy of its targeting, which
-    # applies while its own record is unreadable.
+    # By the ID of a job that has this entry job, and rounds or releases: a copy of its targeting,
+    # which applies while its own record is unreadable.
     routes: dict[str, TargetingConfig] | UnsetType = UNSET
     webhook_event_count: int = 0
     # This many pages of version records have moved from etcd to blobs.

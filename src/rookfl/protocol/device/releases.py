@@ -19,3 +19,6 @@ class ServedRelease(Struct, frozen=True):
     release: int
     # None before the first release, and once every released model is withdrawn.
     model: ModelVersion | None
+    # The job that has created the release, and the number under which that job lists it.
+    job_id: str | None = None
+    job_release: int | None = None
