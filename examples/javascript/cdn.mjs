@@ -3,6 +3,8 @@
 // The rest of a round's time is left for an aggregator.
 const TIMEOUT_SECONDS = 3;
 const FAILURE_DELAY_SECONDS = 600;
+// Of a body, in each `TIMEOUT_SECONDS`. An aggregator continues a slower one.
+const MIN_PROGRESS_SIZE = 96 * 1024;
 const BLOCK_SIZE = 16;
 
 /** Decrypts `bytes` in place. They start at byte `offset` of the file with the hexadecimal `key`. */
@@ -23,13 +25,16 @@ export class Cdn {
 
   /**
    * Sends a GET and returns `readBody(response, resetTimeout)`, or undefined after a failure.
+   * `resetTimeout` takes the size of each chunk.
    * An exception of `readBody` is a failure too.
    */
   async sendRequest(url, { headers, readBody }) {
     if (performance.now() < this.#retryTime) return undefined;
     const controller = new AbortController();
-    let timer;
-    const resetTimeout = () => {
+    let [timer, progressSize] = [undefined, 0];
+    const resetTimeout = (size = MIN_PROGRESS_SIZE) => {
+      if ((progressSize += size) < MIN_PROGRESS_SIZE) return;
+      progressSize = 0;
       clearTimeout(timer);
       timer = setTimeout(() => controller.abort(), TIMEOUT_SECONDS * 1000);
     };
@@ -39,6 +44,7 @@ export class Cdn {
       const response = await fetch(url, { ...options, signal: controller.signal });
       // An error's body and `Retry-After` say nothing about the aggregators.
       if (![200, 206].includes(response.status)) throw new Error(`status ${response.status}`);
+      resetTimeout();
       return await readBody(response, resetTimeout);
     } catch {
       controller.abort();

@@ -3,6 +3,7 @@
 import { Download, computeSpeed, formatHex } from "./download.mjs";
 import { ENCODINGS, decodeModel, encodeUpdate } from "./encodings.mjs";
 import { Prefetcher } from "./prefetch.mjs";
+import { checkReleaseSignature } from "./releases.mjs";
 import { DeviceRefusal, checkSafety } from "./secure/descriptor.mjs";
 import { encodeSlice } from "./secure/slices.mjs";
 import { createSlotState, waitForSlot } from "./slots.mjs";
@@ -112,6 +113,7 @@ export class DeviceClient {
   #linkSpeeds;
   #followsPlan;
   #secureDevice;
+  #releaseKeys;
   // False from a timeout until the wait ends, because a proxy may buffer held responses.
   #allowsHold = true;
 
@@ -124,6 +126,7 @@ export class DeviceClient {
     this.#profile = { locale, link_class: linkClass, can_evaluate: true, attributes, encodings };
     if (secureDevice) this.#profile.encodings = [...encodings, "masked", "masked_exact"];
     this.#secureDevice = secureDevice;
+    this.#releaseKeys = profile.releaseKeys ?? [];
     this.#profile.can_prefetch = profile.canPrefetch ?? true;
     this.#profile.renews_lease = true;
     this.#profile.other_job_ids = profile.otherJobIds ?? [];
@@ -259,7 +262,7 @@ export class DeviceClient {
     }
   }
 
-  /** Returns `{release, model}`. `model` is null, or the argument for `downloadModel`. */
+  /** Returns `{release, model, artifacts}`. With `releaseKeys`, it checks their signature. */
   async getRelease(timeoutSeconds = 300) {
     const { locale, attributes } = this.#profile;
     const parameters = [
@@ -271,17 +274,21 @@ export class DeviceClient {
     const query = new URLSearchParams(parameters.filter(([, value]) => value != null));
     const path = `${this.#jobPath}/released?${query}`;
     const deadline = getMonotonicSeconds() + timeoutSeconds;
-    return this.#retryJsonRequest(path, deadline, {}, (reply) => {
+    return this.#retryJsonRequest(path, deadline, {}, async (reply) => {
+      await checkReleaseSignature(reply ?? {}, this.#releaseKeys);
       checkMinimum("release", reply?.release, this.state.highest_release);
       this.state.highest_release = reply.release;
     });
   }
 
+  /** Returns the verified bytes of a model or of a release's artifact. */
+  downloadFile(file, timeoutSeconds = 300) {
+    return new Download(this.#transport, file).fetchFile(getMonotonicSeconds() + timeoutSeconds);
+  }
+
   /** Returns the tensors of a released or published model. */
   async downloadModel(file, timeoutSeconds = 300) {
-    const deadline = getMonotonicSeconds() + timeoutSeconds;
-    const bytes = await new Download(this.#transport, file).fetchFile(deadline);
-    return removeControls(decodeModel(bytes));
+    return removeControls(decodeModel(await this.downloadFile(file, timeoutSeconds)));
   }
 
   /** Keeps each named job's own round and its last routed round in `routed_round_ids`. */

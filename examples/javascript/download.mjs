@@ -141,7 +141,7 @@ export class Download {
     if (response.status !== 206) this.#offset = 0;
     const [reader, firstOffset] = [response.body.getReader(), this.#offset];
     try {
-      for (let chunk; !(chunk = await reader.read()).done; resetTimeout()) {
+      for (let chunk; !(chunk = await reader.read()).done; resetTimeout(chunk.value.length)) {
         this.#bytes.set(chunk.value, this.#offset);
         this.#offset += chunk.value.length;
         this.#measuredSize += chunk.value.length;

@@ -16,7 +16,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import UpdateEntry, VersionRecord, decode_manifest
 from rookfl.core.records.quality import EvaluatedModel
-from rookfl.core.records.releases import ReleasedModel, list_pinned_models
+from rookfl.core.records.releases import ARTIFACT_VERSION, ReleasedModel, list_pinned_files
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS
 from rookfl.protocol.encodings import encode_model_copy
@@ -109,7 +109,7 @@ class JobCaches:
     async def load_quantized_model(self, job_id: str, record: StoredModel) -> DerivedFile | None:
         """Return None if the copy would equal the model."""
         config = self._view.snapshot.get_job(job_id).config
-        if config.download_encoding == "float32":
+        if config.download_encoding == "float32" or _is_quantized(record):
             return None
         return await self.load_plain_copy(job_id, record, get_copy_settings(config))
 
@@ -145,7 +145,7 @@ class JobCaches:
             self._get_cache(job_id).evict_old_data(before, job)
         if before and before.releases != (job.releases if job else None):
             jobs = self._view.snapshot.jobs.values()
-            pinned = {model for item in jobs for model in list_pinned_models(item.releases)}
+            pinned = {f for item in jobs for f in list_pinned_files(item.job_id, item.releases)}
             self._released_models.retain_files(pinned.__contains__)
         is_assigned = self._view.snapshot.is_assigned(job_id, self._view.node)
         if job and job.live_rounds and is_assigned:
@@ -203,7 +203,13 @@ def list_evaluated_models(job: Job) -> list[EvaluatedModel]:
     return [model for evaluation in evaluations for model in evaluation.models]
 
 
+def _is_quantized(record: StoredModel) -> bool:
+    return isinstance(record, EvaluatedModel) and bool(record.is_quantized)
+
+
 def _identify_model(job_id: str, record: StoredModel) -> tuple[BlobId, int]:
+    if _is_quantized(record):
+        return BlobId(job_id, ARTIFACT_VERSION, record.model_digest), record.model_size
     owner_id = record.job_id if isinstance(record, EvaluatedModel) else job_id
     return BlobId(owner_id, record.version, record.model_digest), record.model_size
 

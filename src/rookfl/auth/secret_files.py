@@ -10,6 +10,8 @@ from rookfl.system.serialization.config_files import read_secret
 
 # Keys the pseudonyms, slots and shards of every job, so it never rotates.
 CLUSTER_KEY_FILE = "cluster.key"
+# The Ed25519 key with which coordinators sign releases. Apps pin its public key.
+RELEASE_KEY_FILE = "release.key"
 
 
 class Secret(StrEnum):

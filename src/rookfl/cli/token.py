@@ -68,7 +68,7 @@ def print_token(
 def print_public_key(
     key_file: Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False, help="A PEM file.")],
 ) -> None:
-    """Print the public key of a key holder or of enrollment. FILE is created unless it exists."""
+    """Print the public key of releases, enrollment or a key holder. An absent FILE is created."""
     from rookfl.auth.signing_keys import ensure_signing_key
 
     print(ensure_signing_key(key_file))

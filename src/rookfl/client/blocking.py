@@ -44,6 +44,7 @@ class DeviceClient(BlockingClient):
         app_version: str | None = None,
         highest_version: int = 0,
         highest_release: int = 0,
+        release_keys: Sequence[str] = (),
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         can_prefetch: bool = True,
         profile: TrainingProfile | None = None,
@@ -64,6 +65,7 @@ class DeviceClient(BlockingClient):
             app_version=app_version,
             highest_version=highest_version,
             highest_release=highest_release,
+            release_keys=release_keys,
             retry_timeout_seconds=retry_timeout_seconds,
             can_prefetch=can_prefetch,
             profile=profile,
@@ -153,5 +155,9 @@ class DeviceClient(BlockingClient):
     def get_release(self) -> ServedRelease:
         return self._run_coroutine(self._client.get_release())
 
+    def download_file(self, file: ModelVersion) -> bytes:
+        """Return the bytes of a model or of a release's artifact, after checking their digest."""
+        return self._run_coroutine(self._client.download_model(file))
+
     def download_tensors(self, model: ModelVersion) -> Tensors:
-        return decode_quantized(self._run_coroutine(self._client.download_model(model)))
+        return decode_quantized(self.download_file(model))

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from rookfl.cluster.backup.directories import BackupDirectory, DirectoryAddress, open_directory
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import Manifest, VersionRecord, decode_manifest
+from rookfl.core.records.releases import ARTIFACT_VERSION
 
 
 def read_unlisted_manifests(
@@ -15,7 +16,12 @@ def read_unlisted_manifests(
     for blob_id in directory.list_blobs(job_id):
         content = None if blob_id.digest in listed_digests else directory.read_blob(blob_id)
         if content and content.startswith(b'{"format'):
-            yield blob_id, decode_manifest(content)
+            try:
+                yield blob_id, decode_manifest(content)
+            except (ValueError, KeyError, TypeError):
+                # An artifact can be any JSON.
+                if blob_id.version != ARTIFACT_VERSION:
+                    raise
 
 
 class DirectoryArchive:

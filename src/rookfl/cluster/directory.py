@@ -11,6 +11,7 @@ from rookfl.auth.key_history import KeyHistory, extend_history, read_history
 from rookfl.auth.key_rings import compute_key_id, get_accepted_path, read_accepted_keys
 from rookfl.auth.secret_files import (
     CLUSTER_KEY_FILE,
+    RELEASE_KEY_FILE,
     ROLE_SECRETS,
     Secret,
     load_key_ring,
@@ -179,6 +180,8 @@ class ClusterDirectory:
             if role == "aggregator":
                 cluster_key = read_secret(self.secrets_directory / CLUSTER_KEY_FILE)
                 write_private_file(target / CLUSTER_KEY_FILE, cluster_key)
+            elif (key_file := self.secrets_directory / RELEASE_KEY_FILE).exists():
+                write_private_file(target / RELEASE_KEY_FILE, read_secret(key_file))
             if self.ca_file:
                 write_private_file(target / CA_FILE, self.read_ca_text())
                 extend_history(target / CA_FILE, read_history(self.ca_file))

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import web
 
-from rookfl.auth.secret_files import Secret
+from rookfl.auth.secret_files import RELEASE_KEY_FILE, Secret
 from rookfl.coordinator.access.middleware import create_access_middleware
 from rookfl.coordinator.access.routes import create_access_routes
 from rookfl.coordinator.address_guard import AddressGuard
@@ -73,6 +73,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             store,
             config.coordinators,
             config.plugin_timeout_seconds,
+            config.secrets_directory / RELEASE_KEY_FILE,
         )
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
         watchdog = DiskWatchdog(config)

@@ -6,6 +6,7 @@ import logging
 import math
 from collections.abc import Mapping
 from functools import partial
+from pathlib import Path
 
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.retention_commands import RetentionCommands
@@ -53,13 +54,14 @@ class Coordinator:
         store: BlobStore,
         coordinator_urls: Mapping[str, str],
         plugin_timeout_seconds: float = PLUGIN_TIMEOUT_SECONDS,
+        release_key_file: Path | None = None,
     ) -> None:
         self.view = view
         view.status.coordinator_names = coordinator_urls
         self.replicator = BlobReplicator(view, transport, store, coordinator_urls)
         self.commands = JobCommands(view, self.replicator, plugin_timeout_seconds)
         self.retention = RetentionCommands(view, self.replicator, self.commands)
-        self.releases = ReleaseCommands(view, self.replicator, self.commands)
+        self.releases = ReleaseCommands(view, self.replicator, self.commands, release_key_file)
         self.evaluations = EvaluationCommands(view, self.replicator, self.commands)
         self.forecaster = DiskForecaster(view, store)
         self._transport = transport

@@ -55,7 +55,8 @@ def can_disclose(kind: DataKind, audience: Audience, is_private: bool) -> bool:
 
 
 def get_blob_kind(record: VersionRecord, digest: str) -> DataKind:
-    if digest == record.model_digest:
+    # Any other blob that the API serves is a release's artifact.
+    if digest == record.model_digest or digest not in record.digests:
         return "models"
     return "manifests" if digest == record.manifest_digest else "sums"
 

@@ -3,7 +3,7 @@
 import hashlib
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from rookfl.core.settings.base import Settings
 from rookfl.core.settings.targeting import JOB_ID_PATTERN
@@ -21,6 +21,8 @@ class VersionReference(Settings, frozen=True):
     version: NonNegativeInt
     # The default is the job whose devices evaluate.
     job_id: Annotated[str, Meta(pattern=rf"\A{JOB_ID_PATTERN}\Z")] | None = None
+    # Devices score the 8-bit copy that a release with `has_quantized_copy` serves.
+    is_quantized: bool | UnsetType = UNSET
 
 
 class EvaluationRequest(Settings, frozen=True):

@@ -12,6 +12,7 @@ from rookfl.core.records.manifest import Manifest, VersionRecord
 from rookfl.core.records.outliers import OutlierCause
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.queries import QueryResult
+from rookfl.core.records.releases import ModelFile
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.settings.source import FILE_PART_NAMES
 from rookfl.protocol import access, device, metrics, operator, portfolio
@@ -146,6 +147,7 @@ _OPERATOR_OPERATIONS = [
     _Operation(
         "archiveManifests", "post", operator.ARCHIVE_PATH, JobStatus, operator.Archive, _KEY
     ),
+    _Operation("uploadArtifact", "put", operator.ARTIFACT_PATH, ModelFile, bytes),
     _Operation(
         "releaseVersion", "post", operator.RELEASES_PATH, JobStatus, operator.NewRelease, _KEY
     ),

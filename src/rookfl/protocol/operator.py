@@ -1,6 +1,7 @@
 """Paths and JSON messages of the operator API (docs/protocol.md)."""
 
 import re
+from collections.abc import Collection
 from datetime import UTC, datetime
 from typing import Annotated
 
@@ -12,7 +13,13 @@ from rookfl.core.records.guard import UnconfirmedAlert
 from rookfl.core.records.identifiers import JobState, Role
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import FleetEvaluation, Regression
-from rookfl.core.records.releases import Gate, History
+from rookfl.core.records.releases import (
+    ARTIFACT_NAME_PATTERN,
+    MAX_ARTIFACT_COUNT,
+    QUANTIZED_ARTIFACT_NAME,
+    Gate,
+    History,
+)
 from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.settings.base import PositiveInt, Settings
 from rookfl.core.settings.targeting import JOB_ID_PATTERN as JOB_ID_PATTERN
@@ -33,6 +40,7 @@ PRUNE_PATH = "/v1/jobs/{job_id}/prune"
 ARCHIVE_PATH = "/v1/jobs/{job_id}/archive"
 PIN_PATH = "/v1/jobs/{job_id}/pin"
 UNPIN_PATH = "/v1/jobs/{job_id}/unpin"
+ARTIFACT_PATH = "/v1/jobs/{job_id}/artifacts/{digest}"
 RELEASES_PATH = "/v1/jobs/{job_id}/releases"
 ROLLOUT_PATH = "/v1/jobs/{job_id}/releases/rollout"
 WITHDRAW_PATH = "/v1/jobs/{job_id}/releases/withdraw"
@@ -49,6 +57,9 @@ MAX_LIST_COUNT = 1000
 # Operators are warned of a lower `DiskForecast.seconds_until_full`.
 DISK_WARNING_SECONDS = 30 * 86_400
 
+MAX_ARTIFACT_SIZE = 256 * 2**20
+
+Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Percentage = Annotated[float, Meta(gt=0, le=100)]
 
 
@@ -72,6 +83,24 @@ class Archive(Settings, frozen=True):
     manifest_digest: str
 
 
+def check_artifact_names(names: Collection[str]) -> None:
+    if len(names) > MAX_ARTIFACT_COUNT:
+        raise ValueError(f"there are {len(names)} artifacts; the limit is {MAX_ARTIFACT_COUNT}")
+    for name in names:
+        if name == QUANTIZED_ARTIFACT_NAME or not re.fullmatch(ARTIFACT_NAME_PATTERN, name):
+            raise ValueError(
+                f"an artifact's name is {name[:80]!r}; expected 1 to 32 of a-z 0-9 _ . -, "
+                f"starting with a letter or digit, and not {QUANTIZED_ARTIFACT_NAME!r}"
+            )
+
+
+def check_artifact_size(name: str, size: int) -> None:
+    if not 0 < size <= MAX_ARTIFACT_SIZE:
+        code = ErrorCode.OVERSIZED_BODY if size else ErrorCode.INVALID_REQUEST
+        problem = "is too large" if size else "is empty"
+        raise RefusalError(code, f"{name} {problem}; expected 1 to {MAX_ARTIFACT_SIZE} bytes")
+
+
 class NewRelease(Settings, frozen=True, omit_defaults=True):
     version: NonNegativeInt
     # The job that has `version`, if it is not the releasing one.
@@ -84,8 +113,13 @@ class NewRelease(Settings, frozen=True, omit_defaults=True):
     skip_gate: bool = False
     # Changes nothing, and needs no gate. It shows a refusal before the devices have to evaluate.
     is_dry_run: bool = False
+    # By name: the digest of a file that was uploaded to `ARTIFACT_PATH`.
+    artifacts: dict[str, Digest] = {}  # noqa: RUF012
+    # Adds the artifact "int8". A gate then needs a comparison of that copy too.
+    has_quantized_copy: bool = False
 
     def __post_init__(self) -> None:
+        check_artifact_names(self.artifacts)
         if self.gate and self.evaluation_id is None:
             raise ValueError("gate needs the evaluation_id of a completed comparison")
         if self.skip_gate and self.evaluation_id:

@@ -41,6 +41,7 @@ _RULES = {
     ("POST", operator.ROLLBACK_PATH): AccessRule("trainer", "job.rollback"),
     ("POST", operator.PIN_PATH): AccessRule("trainer", "job.pin"),
     ("POST", operator.UNPIN_PATH): AccessRule("trainer", "job.unpin"),
+    ("PUT", operator.ARTIFACT_PATH): AccessRule("trainer"),
     ("POST", operator.RELEASES_PATH): AccessRule("trainer", "release.create"),
     ("POST", operator.ROLLOUT_PATH): AccessRule("trainer", "release.extend"),
     ("POST", operator.WITHDRAW_PATH): AccessRule("trainer", "release.withdraw"),

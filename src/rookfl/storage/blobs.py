@@ -96,6 +96,15 @@ class BlobStore:
             shutil.rmtree(directory, ignore_errors=True)
         return present
 
+    def delete_old_blobs(
+        self, job_id: str, version: int, digests: Collection[str], generation: int, unix_time: float
+    ) -> None:
+        """Delete the blobs other than `digests` that were last written before `unix_time`."""
+        for path in self._get_path(BlobId(job_id, version, ""), generation).glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if path.stem not in digests and path.stat().st_mtime < unix_time:
+                    path.unlink()
+
     def delete_blob(self, blob_id: BlobId) -> None:
         path = self._get_path(blob_id, blob_id.generation)
         for candidate in (path, path.with_suffix(COMPRESSED_SUFFIX)):
@@ -183,7 +192,7 @@ def decode_blob(content: bytes, path: str, digest: str) -> bytes | None:
 
 
 def _is_json(content: Buffer) -> bool:
-    """Every other blob is safetensors, which starts with a 64-bit length and compresses poorly."""
+    """Safetensors, which starts with a 64-bit length, compresses poorly."""
     head = bytes(content[:8])
     return head.startswith((b"{", b"[")) and 0 not in head
 

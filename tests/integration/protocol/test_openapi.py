@@ -137,7 +137,7 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     for command in (client.pause_job, client.resume_job, client.stop_job):
         await command(job_id)
     await first.client.get_release()
-    await client.release_version(job_id, 1, percentage=5, skip_gate=True)
+    await client.release_version(job_id, 1, percentage=5, skip_gate=True, artifacts={"a": b"a"})
     await client.extend_rollout(job_id, 1, 100)
     await first.client.get_release()
     await client.withdraw_release(job_id, 1)

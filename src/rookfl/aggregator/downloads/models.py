@@ -6,7 +6,7 @@ from rookfl.aggregator.downloads.derivation import FileDeriver
 from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.aggregator.downloads.scored_models import ScoredModelCache
 from rookfl.core.records.identifiers import BlobId
-from rookfl.core.records.releases import list_pinned_models
+from rookfl.core.records.releases import ModelFile, list_pinned_files
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.release_routes import is_routed, route_release
 from rookfl.core.settings.targeting import DeviceProfile
@@ -48,9 +48,18 @@ class ModelService:
             raise RetryableError(ErrorCode.VERSION_BEHIND, message)
         if (model := release.model) is None:
             return device.ServedRelease(number, None, job_id, release.number)
-        file = model.served_file
-        description = self._artifacts.describe_file(job_id, model.version, file.digest, file.size)
-        return device.ServedRelease(number, description, job_id, release.number)
+
+        def describe_file(file: ModelFile) -> ModelVersion:
+            return self._artifacts.describe_file(job_id, model.version, file.digest, file.size)
+
+        return device.ServedRelease(
+            number,
+            describe_file(model.served_file),
+            job_id,
+            release.number,
+            {name: describe_file(file) for name, file in (release.artifacts or {}).items()},
+            release.signature or None,
+        )
 
     async def load_encrypted_file(self, name: str) -> tuple[str, memoryview]:
         """Return the job ID and the ciphertext of a file's name on the CDN."""
@@ -62,7 +71,7 @@ class ModelService:
         return job_id, await self._artifacts.cdn.encrypt_file(digest, content)
 
     async def load_published_model(self, job_id: str, digest: str) -> bytes:
-        """Return a released model, or a recent version's model or its quantized copy."""
+        """Return a file of a release, or a recent version's model or its quantized copy."""
         content = await self._find_model(await self._view.get_job(job_id), digest)
         content = content or await self._find_model(await self._view.read_job(job_id), digest)
         if content is None:
@@ -120,7 +129,7 @@ class ModelService:
         for record in models:
             if record.model_digest == digest:
                 return await self._caches.load_model(job.job_id, record)
-        for model in list_pinned_models(reversed(job.releases)):
+        for model in list_pinned_files(job.job_id, reversed(job.releases)):
             if model.served_file.digest == digest:
                 return await self._caches.load_released_model(model)
         scored = self.scored_models

@@ -1,5 +1,6 @@
 """`rookfl release`: choose the model that apps are served."""
 
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
@@ -21,7 +22,12 @@ from rookfl.core.records.releases import (
     list_served_releases,
 )
 from rookfl.core.settings.targeting import describe_targeting
-from rookfl.protocol.operator import JobStatus, format_unix_time
+from rookfl.protocol.operator import (
+    MAX_ARTIFACT_SIZE,
+    JobStatus,
+    check_artifact_names,
+    format_unix_time,
+)
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -69,6 +75,13 @@ async def release_version(
     min_locale_share: Annotated[
         float | None, typer.Option(min=0, max=1, help="Gate on the groups with this share.")
     ] = None,
+    artifacts: Annotated[
+        list[str] | None,
+        typer.Option("--artifact", metavar="NAME=FILE", help="Release this file too. Repeatable."),
+    ] = None,
+    has_quantized_copy: Annotated[
+        bool, typer.Option("--int8", help="Add an 8-bit copy of the model as the artifact int8.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Serve a version as the job's release. It needs --gate or --skip-gate."""
@@ -81,6 +94,7 @@ async def release_version(
     gate = Gate(**settings) if is_gated or settings else None
     if skip_gate and (gate or evaluation_id):
         raise typer.BadParameter("it excludes --gate and its options", param_hint="--skip-gate")
+    contents = _read_artifacts(artifacts or [])
     if gate and evaluation_id is None:
         typer.echo(f"The gate is waiting for the devices of job {job_id}", err=True)
     job = await client.release_version(
@@ -91,6 +105,8 @@ async def release_version(
         gate=gate,
         evaluation_id=evaluation_id,
         skip_gate=skip_gate,
+        artifacts=contents,
+        has_quantized_copy=has_quantized_copy,
     )
     _print_served_releases(job, as_json)
 
@@ -140,12 +156,28 @@ async def list_releases(
             format_unix_time(item.unix_time),
             "skipped" if item.is_gate_skipped else item.evaluation_id,
             describe_operators(item),
+            ", ".join(item.artifacts or ()) or None,
             describe_targeting(item.targeting) if item.targeting else None,
         )
         for item in history
     ]
-    titles = ["RELEASE", "STATE", "ROLLOUT", "JOB", "VERSION", "TIME", "GATE", "OPERATOR", "FOR"]
-    print_table(titles, rows)
+    titles = ["RELEASE", "STATE", "ROLLOUT", "JOB", "VERSION", "TIME", "GATE", "OPERATOR"]
+    print_table([*titles, "ARTIFACTS", "FOR"], rows)
+
+
+def _read_artifacts(options: list[str]) -> dict[str, bytes]:
+    contents = {}
+    try:
+        for option in options:
+            name, _, file_name = option.partition("=")
+            if not file_name or name in contents:
+                raise ValueError(f"it is {option!r}; expected NAME=FILE, with each NAME once")
+            with Path(file_name).open("rb") as file:
+                contents[name] = file.read(MAX_ARTIFACT_SIZE + 1)
+        check_artifact_names(contents)
+    except (OSError, ValueError) as error:
+        raise typer.BadParameter(str(error), param_hint="--artifact") from error
+    return contents
 
 
 def _print_served_releases(job: JobStatus, as_json: bool) -> None:

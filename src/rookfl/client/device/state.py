@@ -43,6 +43,7 @@ class DeviceState:
         app_version: str | None = None,
         highest_version: int = 0,
         highest_release: int = 0,
+        release_keys: Sequence[str] = (),
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         can_prefetch: bool = True,
         profile: TrainingProfile | None = None,
@@ -54,6 +55,9 @@ class DeviceState:
                 f"app_version is {app_version!r}; expected at most 64 printable ASCII characters, "
                 "with no space at either end"
             )
+        if not all(re.fullmatch("[0-9a-fA-F]{64}", key) for key in release_keys):
+            raise ValueError("release_keys must be a list of public keys of 64 hexadecimal digits")
+        self._release_keys = release_keys
         self.job_id = job_id
         self._token, self._secure = token.strip(), secure
         self._app_version = app_version

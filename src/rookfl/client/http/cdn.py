@@ -3,7 +3,8 @@
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Mapping
+from dataclasses import replace
 from http import HTTPStatus
 
 from rookfl.client.http.downloads import Download
@@ -11,10 +12,32 @@ from rookfl.client.http.transport import Request, Response, Transport, limit_wai
 from rookfl.protocol.errors import UnavailableError
 
 # The rest of a round's time is left for an aggregator.
-_HEAD_TIMEOUT_SECONDS = 3.0
+_TIMEOUT_SECONDS = 3.0
+# Of a body, in each `_TIMEOUT_SECONDS`. An aggregator continues a slower one.
+_MIN_PROGRESS_SIZE = 96 * 2**10
 _FAILURE_DELAY_SECONDS = 600.0
 
 _logger = logging.getLogger(__name__)
+
+
+@contextlib.asynccontextmanager
+async def _limit_progress(url: str) -> AsyncIterator[Callable[[], None]]:
+    try:
+        async with limit_wait(_TIMEOUT_SECONDS) as restart_timeout:
+            yield restart_timeout
+    except TimeoutError:
+        raise UnavailableError(f"{url}: the response is absent or too slow") from None
+
+
+async def _count_progress(
+    chunks: AsyncIterable[bytes], restart_timeout: Callable[[], None]
+) -> AsyncIterator[bytes]:
+    progress_size = 0
+    async for chunk in chunks:
+        if (progress_size := progress_size + len(chunk)) >= _MIN_PROGRESS_SIZE:
+            progress_size = 0
+            restart_timeout()
+        yield chunk
 
 
 class CdnClient:
@@ -35,15 +58,13 @@ class CdnClient:
         try:
             async with contextlib.AsyncExitStack() as stack:
                 exchange = self.transport.send_request(Request("GET", url, headers or {}))
-                try:
-                    async with limit_wait(_HEAD_TIMEOUT_SECONDS):
-                        response = await stack.enter_async_context(exchange)
-                except TimeoutError:
-                    raise UnavailableError(f"{url}: no response in time") from None
+                restart_timeout = await stack.enter_async_context(_limit_progress(url))
+                response = await stack.enter_async_context(exchange)
+                restart_timeout()
                 # An error's body and `Retry-After` say nothing about the aggregators.
                 if response.status not in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
                     raise UnavailableError(f"{url}: HTTP status {response.status}")
-                yield response
+                yield replace(response, chunks=_count_progress(response.chunks, restart_timeout))
         except UnavailableError as error:
             _logger.info("the CDN failed: %s", error)
             self.retry_time = time.monotonic() + _FAILURE_DELAY_SECONDS

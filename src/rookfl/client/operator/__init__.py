@@ -9,6 +9,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import aiohttp
+from msgspec import structs
 
 from rookfl.client.http.failover import (
     format_job_path,
@@ -22,7 +23,7 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_requested_config
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.queries import QueryResult
-from rookfl.core.records.releases import Gate, get_gate_baseline, list_gate_baselines
+from rookfl.core.records.releases import Gate, ModelFile, get_gate_baseline, list_gate_baselines
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import operator as wire
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
@@ -35,6 +36,7 @@ from rookfl.protocol.evaluations import (
 )
 from rookfl.protocol.operator import JobStatus
 from rookfl.protocol.portfolio import PLAN_PATH, JobChange, Portfolio
+from rookfl.tensors import compute_digest
 
 _POLL_INTERVAL_SECONDS = 0.1
 _OBSTACLE_INTERVAL_SECONDS = 2.0
@@ -106,28 +108,59 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         gate: Gate | None = None,
         evaluation_id: int | None = None,
         skip_gate: bool = False,
+        artifacts: Mapping[str, bytes] | None = None,
+        has_quantized_copy: bool = False,
     ) -> JobStatus:
         """Serve `version` of `source_job_id`, by default of `job_id`, as a release of `job_id`.
 
         It needs a `gate`, an `evaluation_id` or `skip_gate`. A `gate` without an `evaluation_id`
         starts a comparison with each served release, and waits for the job's devices.
+        `artifacts` are further files by name, and `has_quantized_copy` adds the artifact "int8".
         """
         if skip_gate and (gate or evaluation_id):
             raise ValueError("skip_gate excludes gate and evaluation_id")
-        if gate and evaluation_id is None:
-            request = wire.NewRelease(version, source_job_id, percentage, is_dry_run=True)
-            job = await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
-            # The request names the comparison with the complete release, which is the last here.
-            targeting = (job.next_config or job.config).targeting
-            for release in reversed(list_gate_baselines(job.releases, targeting)):
-                baseline = VersionReference(*get_gate_baseline(job_id, release))
-                models = VersionReference(version, source_job_id), baseline
-                evaluation_id = (await self.start_evaluation(job_id, *models)).evaluation_id
-                await self.wait_for_evaluation(job_id, evaluation_id)
+        contents, digests = artifacts or {}, {}
+        for name, content in contents.items():
+            wire.check_artifact_size(f"artifact {name!r}", len(content))
+            digests[name] = await asyncio.to_thread(compute_digest, content)
         request = wire.NewRelease(
-            version, source_job_id, percentage, evaluation_id, gate, skip_gate
+            version,
+            source_job_id,
+            percentage,
+            artifacts=digests,
+            has_quantized_copy=has_quantized_copy,
         )
-        return await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
+
+        async def send_request(**changes: object) -> JobStatus:
+            # An upload can expire during a gate, so each request has its own.
+            for name, digest in digests.items():
+                path = format_job_path(wire.ARTIFACT_PATH, job_id, digest=digest)
+                await self._client.fetch_message(
+                    "PUT", path, ModelFile, self._retry_timeout_seconds, None, contents[name]
+                )
+            body = structs.replace(request, **changes)
+            return await self._send_command("POST", wire.RELEASES_PATH, job_id, body)
+
+        if gate and evaluation_id is None:
+            evaluation_id = await self._run_comparisons(
+                await send_request(is_dry_run=True), request
+            )
+        return await send_request(evaluation_id=evaluation_id, gate=gate, skip_gate=skip_gate)
+
+    async def _run_comparisons(self, job: JobStatus, request: wire.NewRelease) -> int:
+        """Return the ID of the model's comparison with the complete release, which is the last."""
+        targeting = (job.next_config or job.config).targeting
+        for release in reversed(list_gate_baselines(job.releases, targeting)):
+            candidate = VersionReference(request.version, request.source_job_id)
+            baseline = VersionReference(*get_gate_baseline(job.job_id, release))
+            pairs = [(candidate, baseline)]
+            if request.has_quantized_copy:
+                replaced = structs.replace(baseline, is_quantized=bool(release.quantized_file))
+                pairs.insert(0, (structs.replace(candidate, is_quantized=True), replaced))
+            for models in pairs:
+                evaluation_id = (await self.start_evaluation(job.job_id, *models)).evaluation_id
+                await self.wait_for_evaluation(job.job_id, evaluation_id)
+        return evaluation_id
 
     async def extend_rollout(self, job_id: str, release: int, percentage: float) -> JobStatus:
         request = wire.Rollout(release, percentage)

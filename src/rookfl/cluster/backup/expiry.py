@@ -17,6 +17,7 @@ from rookfl.cluster.backup.directories import (
 from rookfl.cluster.backup.files import format_backup_name, read_backup, write_backup_file
 from rookfl.cluster.backup.missing_blobs import find_record
 from rookfl.core.records.identifiers import BlobId
+from rookfl.core.records.releases import ARTIFACT_VERSION
 from rookfl.core.rounds.erasure import erase_sums
 from rookfl.storage.state.records import encode_record
 from rookfl.system.errors import ClusterError
@@ -67,18 +68,26 @@ def expire_blobs(
             digests = record.permanent_digests if keep_models else [record.manifest_digest]
             expired_digests = set(record.digests) - {*digests, *job.get_retained_digests(record)}
             expired_blobs += (BlobId(job_id, record.version, item) for item in expired_digests)
+        files = directory.list_files(f"blobs/{job_id}")
+        # Withdrawn and displaced releases leave their artifacts.
+        listed_digests = {*versions[ARTIFACT_VERSION].digests, *job.artifact_digests}
+        artifacts = {
+            item
+            for item in map(parse_blob_name, () if keep_models else files)
+            if item and item.version == ARTIFACT_VERSION and item.digest not in listed_digests
+        }
         # An interrupted backup leaves sums and states that no restore uses.
         for blob_id, manifest in read_unlisted_manifests(directory, job_id, versions):
+            artifacts.discard(blob_id)
             if find_record(versions, blob_id.version) is None:
                 privacy_digest = manifest.privacy.state_digest if manifest.privacy else None
                 unused = manifest.sum_digest, manifest.optimizer_digest, privacy_digest
                 expired_blobs += (BlobId(job_id, blob_id.version, item) for item in unused if item)
         deleted_blobs = {
             item
-            for item in expired_blobs
+            for item in (*expired_blobs, *artifacts)
             if before_version is None or item.version < before_version
         }
-        files = directory.list_files(f"blobs/{job_id}")
         names = [name for name in files if parse_blob_name(name) in deleted_blobs]
         directory.delete_files(names)
     return sum(files[name].size for name in names)

@@ -55,7 +55,7 @@ def exclude_blobs(job: Job, versions: Sequence[VersionRecord], blob_ids: Collect
             model_versions.add(version)
         elif blob_id.digest == record.sum_digest:
             job = structs.replace(job, last_erased_version=max(job.last_erased_version, version))
-        elif blob_id.digest != record.manifest_digest:
+        elif blob_id.digest in (record.optimizer_digest, record.privacy_digest):
             job = structs.replace(job, first_sum_version=max(job.first_sum_version, version + 1))
     if not model_versions:
         return job
@@ -89,8 +89,9 @@ def describe_blobs(versions: Sequence[VersionRecord], blob_ids: Sequence[BlobId]
             record.sum_digest: "sum",
             record.optimizer_digest: "optimizer state",
             record.privacy_digest: "privacy state",
-        }[blob_id.digest]
-        descriptions.append(f"the {kind} of version {blob_id.version} ({blob_id.digest})")
+        }.get(blob_id.digest)
+        subject = f"the {kind} of version {blob_id.version}" if kind else "a release's artifact"
+        descriptions.append(f"{subject} ({blob_id.digest})")
     if omitted_count := len(blob_ids) - len(descriptions):
         descriptions.append(f"and {omitted_count} more blobs")
     return ", ".join(descriptions)

@@ -19,7 +19,9 @@ from rookfl.coordinator.api.sources import (
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.routes import OPERATOR_KEY, ROLE_KEY
 from rookfl.coordinator.dashboard.summaries import summarize_jobs
+from rookfl.coordinator.releases.artifacts import store_artifact
 from rookfl.coordinator.releases.restoration import read_blob_unless_lost
+from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_record
@@ -43,7 +45,7 @@ from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.version_recovery import VersionRecovery
 from rookfl.storage.state.versions import get_page_index
 from rookfl.system.serialization.config_files import ConfigError
-from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError, get_metadata
+from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError, compute_digest, get_metadata
 from rookfl.tensors.model_import import check_file_name, import_model
 
 # A float64 model is twice the size of its float32 copy.
@@ -83,6 +85,7 @@ class OperatorRoutes:
             web.post(operator.PIN_PATH, self._post_pin),
             web.post(operator.UNPIN_PATH, self._post_unpin),
             web.post(operator.ARCHIVE_PATH, self._post_archive),
+            web.put(operator.ARTIFACT_PATH, self._put_artifact),
             web.post(operator.RELEASES_PATH, self._post_release),
             web.post(operator.ROLLOUT_PATH, self._post_rollout),
             web.post(operator.WITHDRAW_PATH, self._post_withdrawal),
@@ -208,6 +211,18 @@ class OperatorRoutes:
     async def _post_archive(self, request: web.Request) -> web.Response:
         message = await read_message(request, operator.Archive)
         return await self._run_command(request, self._retention.archive_manifests, message)
+
+    async def _put_artifact(self, request: web.Request) -> web.Response:
+        if request.content_length is not None:
+            operator.check_artifact_size("the artifact", request.content_length)
+        content = await request.clone(client_max_size=operator.MAX_ARTIFACT_SIZE + 1).read()
+        operator.check_artifact_size("the artifact", len(content))
+        job = await self._read_job(request)
+        check_upgraded(self._view.snapshot)
+        if await asyncio.to_thread(compute_digest, content) != request.match_info["digest"]:
+            raise RefusalError(ErrorCode.INVALID_REQUEST, "the body does not have this digest")
+        file = await store_artifact(self._coordinator.replicator, job, content)
+        return create_json_response(file)
 
     async def _post_release(self, request: web.Request) -> web.Response:
         message = await read_message(request, operator.NewRelease)

@@ -4,28 +4,34 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from msgspec import UNSET, structs
 
+from rookfl.auth.signing_keys import read_signing_key
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
 from rookfl.coordinator.evaluations.models import check_model_exists, read_usable_version
+from rookfl.coordinator.releases.artifacts import (
+    UPLOAD_LIFETIME_SECONDS,
+    renew_artifact,
+    store_quantized_copy,
+)
 from rookfl.coordinator.releases.fallbacks import (
     READ_TIMEOUT_SECONDS,
     complete_stored_releases,
     select_fallback,
 )
+from rookfl.coordinator.releases.gate import SEARCHED_EVALUATION_COUNT, check_gate
 from rookfl.coordinator.releases.provenance import (
     find_privacy_conflict,
     find_targeting_conflict,
     read_provenance,
 )
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.coordinator.rolling_upgrade import find_upgrade_wait
-from rookfl.core.quality.gate import list_gate_failures
+from rookfl.coordinator.rolling_upgrade import check_upgraded, find_upgrade_wait
 from rookfl.core.records import releases
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import (
     Gate,
     History,
@@ -33,7 +39,6 @@ from rookfl.core.records.releases import (
     Release,
     ReleasedModel,
     ReleaseError,
-    get_gate_baseline,
 )
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
@@ -42,20 +47,22 @@ from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, Unava
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import compute_digest
 from rookfl.tensors.control_variates import remove_controls
-
-_MAX_LISTED_FAILURE_COUNT = 8
-# A comparison with a further release must be among this many of the job's last evaluations.
-_SEARCHED_EVALUATION_COUNT = 20
 
 
 class ReleaseCommands:
     """Each method returns once its change is committed. `key` is the idempotency key."""
 
     def __init__(
-        self, view: ClusterView, replicator: BlobReplicator, commands: JobCommands
+        self,
+        view: ClusterView,
+        replicator: BlobReplicator,
+        commands: JobCommands,
+        key_file: Path | None,
     ) -> None:
+        self._key_file = key_file
         self._view = view
         self._replicator = replicator
         self._commands = commands
@@ -76,11 +83,15 @@ class ReleaseCommands:
         source = await self._view.get_job(request.source_job_id or job_id)
         job = await self._view.get_job(job_id)
         draft, record = await self._draft_release(job, source, request)
+        expires_at = asyncio.get_running_loop().time() + UPLOAD_LIFETIME_SECONDS / 2
+        draft = await self._add_artifacts(job, source, record, draft, request)
+        draft = await asyncio.to_thread(self._sign_release, job_id, draft)
         evaluation, recent = None, []
         if request.evaluation_id:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
-            if len(releases.list_gate_baselines(job.releases, job.targeting)) > 1:
-                recent_ids = get_retained_ids(job)[::-1][:_SEARCHED_EVALUATION_COUNT]
+            baselines = releases.list_gate_baselines(job.releases, job.targeting)
+            if len(baselines) > 1 or request.has_quantized_copy:
+                recent_ids = get_retained_ids(job)[::-1][:SEARCHED_EVALUATION_COUNT]
                 recent = await read_evaluations(self._view.store, job, recent_ids)
         # Devices outside the new release's targeting keep an earlier release.
         completed = job.releases
@@ -95,14 +106,15 @@ class ReleaseCommands:
                 if before.salt != after.salt:
                     raise RefusalError(ErrorCode.NOT_FOUND, f"job {before.job_id!r} was deleted")
             check_model_exists(current_source, record)
+            if asyncio.get_running_loop().time() > expires_at:
+                raise UnavailableError("the release's artifacts may have expired meanwhile")
             release = structs.replace(
                 draft,
                 unix_time=self._view.get_unix_time(),
                 targeting=self._get_release_targeting(current, current_source) or UNSET,
             )
             if evaluation:
-                assert draft.model and draft.gate
-                _check_gate(current, draft.model, draft.gate, evaluation, recent)
+                check_gate(current, release, evaluation, recent)
             elif request.skip_gate:
                 self._check_flag(release, "release it through a gate, or release another version")
             history = releases.add_release(current.releases, release)
@@ -176,6 +188,34 @@ class ReleaseCommands:
         )
         return release, record
 
+    async def _add_artifacts(
+        self, job: Job, source: Job, record: VersionRecord, draft: Release, request: NewRelease
+    ) -> Release:
+        if not (request.artifacts or request.has_quantized_copy):
+            return draft
+        # An earlier node would drop them from the record, and delete their blobs.
+        check_upgraded(self._view.snapshot)
+        files = {
+            name: await renew_artifact(self._replicator, job, name, digest)
+            for name, digest in request.artifacts.items()
+        }
+        if request.has_quantized_copy:
+            copy = await store_quantized_copy(self._replicator, job, source, record)
+            files[releases.QUANTIZED_ARTIFACT_NAME] = copy
+        return structs.replace(draft, artifacts=dict(sorted(files.items())))
+
+    def _sign_release(self, job_id: str, draft: Release) -> Release:
+        """Blocks. A cluster from before 0.6.0 has no key until its files are generated again."""
+        if not (draft.model and self._key_file and self._key_file.exists()):
+            return draft
+        try:
+            key = read_signing_key(self._key_file)
+        except ConfigError as error:
+            raise UnavailableError(f"{self._view.node.name} cannot sign: {error}") from error
+        fields = draft.model.version, draft.model.served_file, draft.artifacts or {}
+        signature = key.sign(releases.format_manifest(job_id, *fields))
+        return structs.replace(draft, signature=signature.hex())
+
     def _get_release_targeting(self, job: Job, source: Job) -> TargetingConfig | None:
         conditions = get_conditions(source.targeting)
         if reason := find_targeting_conflict(job, source):
@@ -192,9 +232,10 @@ class ReleaseCommands:
             message = f"the regression guard has flagged {subject}; {remedy}"
             raise RefusalError(ErrorCode.GATE_FAILED, message)
 
-    async def _has_model(self, model: ReleasedModel, deadline: float) -> bool:
+    async def _has_model(self, release: Release, deadline: float) -> bool:
         """Only a restore leaves a release whose job is absent, or lacks its model."""
-        snapshot = self._view.snapshot
+        snapshot, model = self._view.snapshot, release.model
+        assert model
         if (source := snapshot.jobs.get(model.job_id)) is None:
             return model.job_id in snapshot.unreadable_jobs
         if not (source.has_version(model.version) and source.retained.has_model(model.version)):
@@ -239,60 +280,3 @@ def _apply_change(change: Callable[[Job], History], job: Job) -> History:
         return change(job)
     except ReleaseError as error:
         raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
-
-
-def _check_gate(
-    job: Job,
-    model: ReleasedModel,
-    gate: Gate,
-    evaluation: FleetEvaluation,
-    recent: list[FleetEvaluation],
-) -> None:
-    """`job` is the record that the transaction compares, so no baseline can be outdated.
-
-    `evaluation` must compare `model` with the complete release, and one of `recent`, which has the
-    newest first, with each other release that the job's devices are served.
-    """
-    complete, *others = releases.list_gate_baselines(job.releases, job.targeting)
-    _check_comparison(job, model, gate, evaluation, complete)
-    for release in others:
-        comparisons = [item for item in recent if _has_compared(job, model, item, release)]
-        if not comparisons:
-            raise RefusalError(
-                ErrorCode.GATE_FAILED,
-                f"none of the last {_SEARCHED_EVALUATION_COUNT} evaluations compared "
-                f"{model.job_id}:{model.version} with {releases.describe_release(release)}",
-            )
-        comparison = max(comparisons, key=lambda item: item.state == "completed")
-        _check_comparison(job, model, gate, comparison, release)
-
-
-def _has_compared(
-    job: Job, model: ReleasedModel, evaluation: FleetEvaluation, release: Release
-) -> bool:
-    baseline = evaluation.baseline
-    if baseline is None or evaluation.candidate.model_digest != model.digest:
-        return False
-    # A job ID can be reused, so only a digest identifies the model of another job.
-    if release.model:
-        return baseline.model_digest == release.model.digest
-    return (baseline.version, baseline.job_id) == get_gate_baseline(job.job_id, release)
-
-
-def _check_comparison(
-    job: Job, model: ReleasedModel, gate: Gate, evaluation: FleetEvaluation, release: Release
-) -> None:
-    if not _has_compared(job, model, evaluation, release):
-        version, job_id = get_gate_baseline(job.job_id, release)
-        failures = [f"it did not compare {model.job_id}:{model.version} with {job_id}:{version}"]
-    elif evaluation.state != "completed":
-        failures = [f"it is {evaluation.state}", *filter(None, [evaluation.failure_reason])]
-    elif evaluation.underrepresented_groups is UNSET:
-        failures = ["release 0.5.0 or earlier ran it, and may have omitted devices; repeat it"]
-    else:
-        failures = list_gate_failures(gate, evaluation, job.config)
-    if failures:
-        causes = "; ".join(failures[:_MAX_LISTED_FAILURE_COUNT])
-        raise RefusalError(
-            ErrorCode.GATE_FAILED, f"evaluation {evaluation.evaluation_id}: {causes}"
-        )

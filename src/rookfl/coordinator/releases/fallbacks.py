@@ -11,7 +11,7 @@ from rookfl.coordinator.releases.provenance import (
     find_targeting_conflict,
     read_provenance,
 )
-from rookfl.core.records.releases import History, Release, ReleasedModel, list_fallbacks
+from rookfl.core.records.releases import History, Release, list_fallbacks
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.targeting import get_conditions
@@ -23,13 +23,12 @@ READ_TIMEOUT_SECONDS = 2.0
 
 
 async def select_fallback(
-    jobs: Mapping[str, Job], history: History, has_model: Callable[[ReleasedModel], Awaitable[bool]]
+    jobs: Mapping[str, Job], history: History, has_files: Callable[[Release], Awaitable[bool]]
 ) -> Release | None:
     """Return the replacement of the last release of a result of `complete_stored_releases`."""
     for release in list_fallbacks(history):
-        assert release.model
         is_allowed = release.provenance and not is_release_flagged(jobs, release)
-        if is_allowed and await has_model(release.model):
+        if is_allowed and await has_files(release):
             return release
     return None
 

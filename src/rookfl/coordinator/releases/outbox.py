@@ -76,10 +76,7 @@ def _describe_changes(before: Job, after: Job) -> Iterator[tuple[str, str, dict[
             first.number < after.releases[0].number
             and first.model
             and not first.is_withdrawn
-            and (
-                first.model.has_same_weights(old.model)
-                or (first.percentage == 100 and not new.model)
-            )
+            and (first.has_same_files(old) or (first.percentage == 100 and not new.model))
         ):
             withdrawn.insert(0, first)
         for item in withdrawn:

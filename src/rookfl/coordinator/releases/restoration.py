@@ -10,7 +10,12 @@ from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.core.records.releases import ReleasedModel, list_pinned_models, list_served_releases
+from rookfl.core.records.releases import (
+    Release,
+    ReleasedModel,
+    list_pinned_models,
+    list_served_releases,
+)
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
@@ -104,14 +109,33 @@ async def remove_missing_releases(
                 )
     history = job.releases
     missing_models = {model for model in list_pinned_models(history) if not await has_model(model)}
+    missing_digests = {
+        digest
+        for digest in job.artifact_digests
+        if not await has_blob(replicator, job.create_blob_id(releases.ARTIFACT_VERSION, digest))
+    }
+
+    def describe_absence(release: Release) -> str | None:
+        if release.model in missing_models:
+            return (
+                "model the cluster lacks; restore the job that has it first, with --pin if its "
+                "policy omits it"
+            )
+        for name, file in (release.artifacts or {}).items():
+            if file.digest in missing_digests:
+                return f"artifact {name!r} the backup lacks; use another backup"
+        return None
+
+    async def has_files(release: Release) -> bool:
+        return describe_absence(release) is None
+
     for release in reversed(history):
-        if release.model in missing_models and not (release.is_withdrawn or may_withdraw):
+        if (absence := describe_absence(release)) and not (release.is_withdrawn or may_withdraw):
             condition = "" if release in list_served_releases(history) else " after a withdrawal"
             raise RefusalError(
                 ErrorCode.INVALID_REQUEST,
                 f"job {job.job_id!r} would{condition} serve {releases.describe_release(release)}, "
-                "whose model the cluster lacks; restore the job that has it first, with --pin if "
-                "its policy omits it, or pass --withdraw-missing-releases",
+                f"whose {absence}, or pass --withdraw-missing-releases",
             )
     jobs = {**view.snapshot.jobs, job.job_id: job}
     if has_new_fallback and is_release_flagged(jobs, history[-1]):
@@ -120,11 +144,11 @@ async def remove_missing_releases(
             f"--serve-release names {releases.describe_release(history[-1])}, which the regression "
             "guard has flagged; name an earlier release, or 0",
         )
-    if any(item.model in missing_models for item in list_served_releases(history)):
+    if any(map(describe_absence, list_served_releases(history))):
         history = await complete_stored_releases(versions, jobs, job)
-    while any(item.model in missing_models for item in list_served_releases(history)):
-        fallback = await select_fallback(jobs, history, has_model)
+    while any(map(describe_absence, list_served_releases(history))):
+        fallback = await select_fallback(jobs, history, has_files)
         unix_time = view.get_unix_time()
         history = releases.withdraw_release(history, history[-1].number, unix_time, fallback)
-    remaining = (item for item in history if item.is_withdrawn or item.model not in missing_models)
+    remaining = (item for item in history if item.is_withdrawn or not describe_absence(item))
     return structs.replace(job, releases=tuple(remaining))

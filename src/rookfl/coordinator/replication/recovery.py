@@ -4,17 +4,20 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import time
 from collections.abc import Iterable, Iterator
 from functools import partial
 
 import msgspec
 from msgspec import Struct
 
+from rookfl.coordinator.releases.artifacts import UPLOAD_LIFETIME_SECONDS
 from rookfl.coordinator.releases.restoration import read_blob_unless_lost
 from rookfl.coordinator.replication.replicator import BlobReplicator, BlobWriteError
 from rookfl.coordinator.replication.unpublished import UnpublishedSecretEraser
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.releases import ARTIFACT_VERSION
 from rookfl.core.rounds.blocking import get_retry_seconds
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import RetainedBlobs
@@ -58,6 +61,7 @@ class _Progress(Struct, frozen=True):
     page_count: int
     retained: RetainedBlobs
     disk_identity: str
+    artifact_digests: tuple[str, ...] = ()
 
 
 class _Failure(Struct, frozen=True):
@@ -136,6 +140,7 @@ class BlobRecovery:
             synchronized is not None
             and synchronized.salt == job.salt
             and synchronized.latest.version >= job.latest.version
+            and {*synchronized.artifact_digests} >= {*job.artifact_digests}
         )
 
     async def _run_catch_up(self) -> None:
@@ -219,6 +224,8 @@ class BlobRecovery:
         versions = {
             n for item in ranges for n in job.numbering.list_versions(item.start, item.stop)
         }
+        if job.artifact_digests != progress.artifact_digests:
+            versions.add(ARTIFACT_VERSION)
         # Every deletion comes first, because a fetch may need the space.
         missing_blobs = []
         for page_index, group in itertools.groupby(
@@ -235,7 +242,9 @@ class BlobRecovery:
 
     def _get_progress(self, job: Job) -> _Progress:
         counts = job.latest.version + 1, job.version_page_count
-        return _Progress(job.salt_digest, *counts, job.retained, self._disk_identity)
+        return _Progress(
+            job.salt_digest, *counts, job.retained, self._disk_identity, job.artifact_digests
+        )
 
     def _read_progress(self, job: Job) -> _Progress:
         """Blocks. A copy of a running node's disk can have a file that is ahead of its blobs."""
@@ -336,7 +345,13 @@ class BlobRecovery:
             if not stored >= kept:
                 # A damaged record names a blob that does not exist, and omits the published one.
                 kept |= stored - {"", *record.digests}
-            present = self._store.retain_blobs(job.job_id, record.version, kept, job.generation)
+            if record.version == ARTIFACT_VERSION:
+                # Any other blob may belong to a release that `job` does not have yet.
+                for digest in set(record.digests) - kept:
+                    self._store.delete_blob(job.create_blob_id(record.version, digest))
+                present = set(stored)
+            else:
+                present = self._store.retain_blobs(job.job_id, record.version, kept, job.generation)
             missing_blobs += [
                 (record, job.create_blob_id(record.version, digest))
                 for digest in digests
@@ -373,11 +388,26 @@ class BlobRecovery:
         records = await self._read_page(job, page_index)
         await asyncio.to_thread(self._retain_blobs, job, records)
         for record in records:
+            if record.version == ARTIFACT_VERSION:
+                await self._delete_unused_artifacts(job, record)
             for digest in job.get_retained_digests(record):
                 size = await self._check_blob(job.create_blob_id(record.version, digest), record)
                 await asyncio.sleep(
                     max(size / _SCRUB_BYTES_PER_SECOND, _MIN_SCRUB_SECONDS_PER_BLOB)
                 )
+
+    async def _delete_unused_artifacts(self, job: Job, record: VersionRecord) -> None:
+        stored = await self._replicator.list_local_blobs(job, ARTIFACT_VERSION)
+        # If a blob is absent, `record` may be damaged.
+        if not stored > set(job.get_retained_digests(record)):
+            return
+        # A command that commits after the read has written its artifacts after this time.
+        unix_time = time.time() - UPLOAD_LIFETIME_SECONDS
+        if (current := await self._view.read_job(job.job_id)).salt == job.salt:
+            scored = (m.model_digest for item in current.pending_evaluations for m in item.models)
+            digests = {*record.digests, *current.artifact_digests, *scored}
+            arguments = job.job_id, ARTIFACT_VERSION, digests, job.generation, unix_time
+            await asyncio.to_thread(self._store.delete_old_blobs, *arguments)
 
     async def _check_blob(self, blob_id: BlobId, record: VersionRecord | None = None) -> int:
         """Restore the blob unless it is intact. Return the number of bytes read."""

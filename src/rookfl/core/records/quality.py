@@ -26,9 +26,11 @@ class EvaluatedModel(Struct, frozen=True):
     version: int
     model_digest: str
     model_size: int
+    # The digest and size are those of the version's 8-bit copy, a blob of the evaluating job.
+    is_quantized: bool | UnsetType = UNSET
 
     def __str__(self) -> str:
-        return f"{self.job_id}:{self.version}"
+        return f"{self.job_id}:{self.version}" + (" (int8)" if self.is_quantized else "")
 
 
 class Estimate(Struct, frozen=True):

@@ -6,7 +6,7 @@ that a device is served, or changes the model of a number.
 """
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated
 
 from msgspec import UNSET, Meta, Struct, UnsetType, structs
@@ -23,6 +23,13 @@ from rookfl.core.settings.targeting import (
 
 # The job record lists this many releases, and their models are pinned.
 MAX_RELEASE_COUNT = 16
+
+MAX_ARTIFACT_COUNT = 8
+ARTIFACT_NAME_PATTERN = r"[a-z0-9][a-z0-9_.-]{0,31}"
+# The artifact that the cluster derives: the model in the `int8` encoding.
+QUANTIZED_ARTIFACT_NAME = "int8"
+# Artifacts are blobs of this version of the releasing job, which every job has.
+ARTIFACT_VERSION = 0
 
 _MAX_ROLLOUT_OPERATOR_COUNT = 4
 
@@ -92,9 +99,24 @@ class Release(Struct, frozen=True):
     targeting: TargetingConfig | UnsetType = UNSET
     # The model's shapes differ from the releasing job's, so an app may be unable to load it.
     has_other_shapes: bool | UnsetType = UNSET
+    artifacts: dict[str, ModelFile] | UnsetType = UNSET
+    # Of `format_manifest`, in hexadecimal. Unset if the coordinator had no `release.key`.
+    signature: str | UnsetType = UNSET
+
+    @property
+    def quantized_file(self) -> ModelFile | None:
+        return (self.artifacts or {}).get(QUANTIZED_ARTIFACT_NAME)
 
     def has_same_files(self, other: "Release") -> bool:
-        return self.model is not None and self.model.has_same_weights(other.model)
+        """A release that only replaces a word list can be withdrawn without its model."""
+        has_same_model = self.model is not None and self.model.has_same_weights(other.model)
+        return has_same_model and self.artifacts == other.artifacts
+
+    def list_files(self, job_id: str) -> list[ReleasedModel]:
+        """Return the blobs of the model and the artifacts. `job_id` is the releasing job."""
+        files = (self.artifacts or {}).values()
+        blobs = [ReleasedModel(job_id, ARTIFACT_VERSION, file.digest, file.size) for file in files]
+        return [self.model, *blobs] if self.model else []
 
     def is_for_device(self, profile: DeviceProfile) -> bool:
         """An app that names a job can load that job's shapes, whatever it does not declare."""
@@ -152,13 +174,26 @@ def list_pinned_models(history: Iterable[Release]) -> list[ReleasedModel]:
     return [release.model for release in history if release.model and not release.is_withdrawn]
 
 
+def list_pinned_files(job_id: str, history: Iterable[Release]) -> list[ReleasedModel]:
+    return [file for item in history if not item.is_withdrawn for file in item.list_files(job_id)]
+
+
+def format_manifest(
+    job_id: str, version: int, model: ModelFile, artifacts: Mapping[str, ModelFile]
+) -> bytes:
+    """Return the signed text of a release of `job_id` (docs/protocol.md, "Released version")."""
+    lines = ["rookfl.release", job_id, version, f"{model.digest} {model.size}", len(artifacts)]
+    lines += (f"{name} {file.digest} {file.size}" for name, file in sorted(artifacts.items()))
+    return "".join(f"{line}\n" for line in lines).encode()
+
+
 def list_fallbacks(history: History) -> list[Release]:
     """Return the releases that may replace the last one, newest first."""
     last = get_last_release(history)
     return [
         release
         for release in _list_complete_releases(history)
-        if release.model and not release.model.has_same_weights(last.model)
+        if release.model and not release.has_same_files(last)
     ]
 
 
@@ -189,7 +224,8 @@ def select_release(
 def add_release(history: History, release: Release) -> History:
     """Append `release` under the next number."""
     last = get_last_release(history)
-    if (last.model, last.targeting) == (release.model, release.targeting):
+    names = "model", "targeting", "artifacts", "signature"
+    if all(getattr(last, name) == getattr(release, name) for name in names):
         raise ReleaseError(f"this version is already {describe_release(last)}")
     if last.percentage < 100 and release.percentage < 100:
         raise ReleaseError(
@@ -201,7 +237,7 @@ def add_release(history: History, release: Release) -> History:
 
 
 def extend_rollout(history: History, number: int, percentage: float, operator: str) -> History:
-    last, _ = _get_changeable_release(history, number)
+    last = _get_changeable_release(history, number)
     if percentage < last.percentage:
         raise ReleaseError(
             f"percentage is {percentage:g}; expected at least {last.percentage:g}, because no "
@@ -221,11 +257,11 @@ def withdraw_release(
 
     The fallbacks that it skips are withdrawn too, so that they keep no model and no job.
     """
-    _, model = _get_changeable_release(history, number)
+    last = _get_changeable_release(history, number)
     skipped = [r for r in list_fallbacks(history) if not fallback or r.number > fallback.number]
     marked = tuple(
         structs.replace(item, is_withdrawn=True)
-        if item in skipped or model.has_same_weights(item.model)
+        if item in skipped or last.has_same_files(item)
         else item
         for item in history
     )
@@ -265,9 +301,9 @@ def restore_releases(
             f"reached all devices, or {last.number}"
         )
     fallback = complete.get(served_number or 0, Release(0))
-    later_models = list_pinned_models(r for r in history if r.number > (served_number or 0))
-    withdrawn_models = [item for item in later_models if not item.has_same_weights(fallback.model)]
-    return _add_replacement(_mark_withdrawn(renumbered, withdrawn_models), fallback, unix_time)
+    later = [r for r in history if r.number > (served_number or 0) and not r.is_withdrawn]
+    withdrawn = [item for item in later if not item.has_same_files(fallback)]
+    return _add_replacement(_mark_withdrawn(renumbered, withdrawn), fallback, unix_time)
 
 
 def get_release_state(history: History, release: Release) -> str:
@@ -289,6 +325,7 @@ def get_served_percentage(history: History, release: Release) -> float:
 def describe_release(release: Release) -> str:
     model = release.model
     content = f"version {model.version} of job {model.job_id}" if model else "no model"
+    content += f", with {', '.join(release.artifacts)}" if release.artifacts else ""
     share = f", staged at {release.percentage:g}%" if release.percentage < 100 else ""
     scope = f", for {describe_targeting(release.targeting)}" if release.targeting else ""
     return f"release {release.number} ({content}{scope}{share})"
@@ -331,19 +368,19 @@ def _add_replacement(history: History, fallback: Release | None, unix_time: floa
     return _trim_history((*history, replacement))
 
 
-def _mark_withdrawn(history: History, models: list[ReleasedModel]) -> History:
+def _mark_withdrawn(history: History, withdrawn: list[Release]) -> History:
     return tuple(
         structs.replace(item, is_withdrawn=True)
-        if any(model.has_same_weights(item.model) for model in models)
+        if any(release.has_same_files(item) for release in withdrawn)
         else item
         for item in history
     )
 
 
-def _get_changeable_release(history: History, number: int) -> tuple[Release, ReleasedModel]:
+def _get_changeable_release(history: History, number: int) -> Release:
     last = get_last_release(history)
     if last.model is None:
         raise ReleaseError("no model is released")
     if number != last.number:
         raise ReleaseError(f"release is {number}; only the last, {last.number}, can be changed")
-    return last, last.model
+    return last

@@ -19,7 +19,7 @@ from rookfl.core.records.manifest import RoundPlan, VersionRecord
 from rookfl.core.records.outliers import OutlierCount, merge_outlier_counts
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.quality import FleetEvaluation, Regression
-from rookfl.core.records.releases import History
+from rookfl.core.records.releases import ARTIFACT_VERSION, History
 from rookfl.core.records.rounds import Progress, Round
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.opening import get_interval_end
@@ -275,6 +275,12 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     def replace_retained(self, retained: RetainedBlobs) -> "Job":
         return msgspec.structs.replace(self, **msgspec.structs.asdict(retained))
 
+    @property
+    def artifact_digests(self) -> tuple[str, ...]:
+        """Those of the releases that are not withdrawn."""
+        tables = (item.artifacts or {} for item in self.releases if not item.is_withdrawn)
+        return tuple(sorted({file.digest for table in tables for file in table.values()}))
+
     def get_retained_digests(self, record: VersionRecord) -> list[str]:
         """Re-deriving a version needs its sum, and its parent's model and optimizer state."""
         version = record.version
@@ -287,7 +293,10 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
             (record.optimizer_digest, is_recent),
             (record.privacy_digest, is_recent and has_privacy_state),
         ]
-        return [digest for digest, is_retained in conditions if digest and is_retained]
+        digests = [digest for digest, is_retained in conditions if digest and is_retained]
+        if version == ARTIFACT_VERSION:
+            digests += [digest for digest in self.artifact_digests if digest not in digests]
+        return digests
 
     def create_blob_id(self, version: int, digest: str) -> BlobId:
         return BlobId(self.job_id, version, digest, self.generation)

@@ -22,3 +22,7 @@ class ServedRelease(Struct, frozen=True):
     # The job that has created the release, and the number under which that job lists it.
     job_id: str | None = None
     job_release: int | None = None
+    # By name. Each has the `version` of `model`.
+    artifacts: dict[str, ModelVersion] = {}
+    # Of `format_manifest`, in hexadecimal.
+    signature: str | None = None

@@ -77,6 +77,12 @@ constructor(
     val secureDevice: SecureDevice? = null,
     /** The queries that the app allows, by name. Each check-in names them too. */
     val queries: Map<String, ValueSource> = emptyMap(),
+    /** The artifacts that `fetchRelease` downloads, of those that the release has. */
+    val releaseArtifacts: Set<String> = emptySet(),
+    /** False for an app that predicts with an artifact, and needs no float32 model. */
+    val fetchesReleasedModel: Boolean = true,
+    /** Public keys in hexadecimal. If there are any, a release needs the signature of one. */
+    val releaseKeys: List<String> = emptyList(),
 ) {
     internal val namedJobIds: List<String>
         get() = (otherJobIds + queries.keys).distinct()
@@ -85,6 +91,9 @@ constructor(
         require(namedJobIds.size <= MAX_OTHER_JOB_COUNT) {
             "otherJobIds and queries have ${namedJobIds.size} items; " +
                 "expected at most $MAX_OTHER_JOB_COUNT"
+        }
+        require(releaseKeys.all(Regex("[0-9a-fA-F]{64}")::matches)) {
+            "releaseKeys is $releaseKeys; expected public keys of 64 hexadecimal digits"
         }
         require(exampleCount == null || exampleCount in 0..MAX_EXAMPLE_COUNT) {
             "exampleCount is $exampleCount; expected 0 to $MAX_EXAMPLE_COUNT"
@@ -124,15 +133,20 @@ data class RoundResult(
     val error: RookflException? = null,
 )
 
-/** [file] is safetensors. It is deleted when the call that returned it fetches another model. */
+/** A model or an artifact. [file] is deleted when the call that returned it fetches another. */
 class PublishedModel(val version: Long, val file: File) {
     fun readTensors(): Map<String, Tensor> = ModelFile(file).readModel()
 }
 
-/** If [model] is null, use the app's bundled model. With an [error], the release may be outdated. */
+/** Use the app's bundled file for each absent one. With an [error], the release may be outdated. */
 class Release
 @JvmOverloads
-constructor(val number: Long, val model: PublishedModel?, val error: RookflException? = null)
+constructor(
+    val number: Long,
+    val model: PublishedModel?,
+    val error: RookflException? = null,
+    val artifacts: Map<String, PublishedModel> = emptyMap(),
+)
 
 /** [code] is an error code of docs/protocol.md, or names a failure in the client. */
 class RookflException

@@ -15,6 +15,8 @@ import okhttp3.Response
 // The rest of a round's time is left for an aggregator.
 private const val TIMEOUT_SECONDS = 3L
 private const val FAILURE_DELAY_MILLIS = 600_000L
+// Of a body, in each `TIMEOUT_SECONDS`. An aggregator continues a slower one.
+private const val MIN_PROGRESS_SIZE = 96 * 1024
 private const val CIPHER_BLOCK_SIZE = 16
 
 /** Returns AES-CTR at byte [offset] of the file with the hexadecimal [key]. */
@@ -24,6 +26,21 @@ internal fun createFileCipher(key: String, offset: Long): Cipher {
         val secretKey = SecretKeySpec(parseHex(key), "AES")
         init(Cipher.DECRYPT_MODE, secretKey, IvParameterSpec(counter.array()))
         update(ByteArray((offset % CIPHER_BLOCK_SIZE).toInt()))
+    }
+}
+
+internal class MinimumRate {
+    private var startSeconds = getMonotonicSeconds()
+    private var receivedSize = 0
+
+    fun recordBytes(size: Int) {
+        receivedSize += size
+        if (receivedSize >= MIN_PROGRESS_SIZE) {
+            startSeconds = getMonotonicSeconds()
+            receivedSize = 0
+        } else if (getMonotonicSeconds() > startSeconds + TIMEOUT_SECONDS) {
+            throw IOException("the CDN has sent only $receivedSize bytes in $TIMEOUT_SECONDS s")
+        }
     }
 }
 

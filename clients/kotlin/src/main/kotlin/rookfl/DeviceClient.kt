@@ -89,7 +89,7 @@ constructor(
     }
 
     /**
-     * Returns the model that the app should use, and downloads it unless it is stored.
+     * Returns the files that the app should use, and downloads those that are not stored.
      *
      * It does not wait for [runRound], and daily limits do not apply, so neither delays a withdrawal.
      * If no server answers, the result is the stored release, with its `error` set.
@@ -103,22 +103,21 @@ constructor(
                 getStoredRelease()
             } catch (error: RookflException) {
                 if (!error.isRetryable) throw error
-                getStoredRelease().run { Release(number, model, error) }
+                getStoredRelease().run { Release(number, model, error, artifacts) }
             }
         }
 
     /**
      * Returns the last release that [fetchRelease] completed, without a request or a lock.
      *
-     * It checks the file's digest. If the file is damaged or unknown, the release has no model.
+     * It checks each file's digest. If one is damaged or unknown, the release has no files.
      */
     fun getStoredRelease(): Release {
         val reply = findStoredRelease() ?: return Release(readFetchedRelease(), null)
-        val model =
-            reply.optJSONObject("model")?.let {
-                PublishedModel(it.getLong("version"), getReleasedFile(it))
-            }
-        return Release(reply.getLong("release"), model)
+        fun openFile(file: JSONObject) = PublishedModel(file.getLong("version"), getReleasedFile(file))
+        val model = reply.optJSONObject("model")?.let(::openFile)
+        val artifacts = getArtifacts(reply).mapValues { openFile(it.value) }
+        return Release(reply.getLong("release"), model, null, artifacts)
     }
 
     /** Returns the job's latest version in full precision, whether or not it is released. */
@@ -252,9 +251,14 @@ constructor(
             throw error
         }
 
-    private fun Session.fetchMonotonic(target: String, key: String, minimum: Long): JSONObject =
+    private fun Session.fetchMonotonic(
+        target: String,
+        key: String,
+        minimum: Long,
+        checkReply: (JSONObject) -> Unit = {},
+    ): JSONObject =
         retryRequest(target, REQUEST_TIMEOUT_MILLIS) { request ->
-            fetchJson(request).also { checkMinimum(it, key, minimum) }
+            fetchJson(request).also { checkMinimum(it, key, minimum) }.also(checkReply)
         }
 
     private fun Session.updateRelease() {
@@ -266,15 +270,26 @@ constructor(
         val query =
             profile.entries.joinToString("") { "&${it.key}=${URLEncoder.encode(it.value, "UTF-8")}" }
         val target = "$jobPath/released?highest_release=$minimum$query"
-        val reply = fetchMonotonic(target, "release", minimum)
+        val reply =
+            fetchMonotonic(target, "release", minimum) {
+                checkReleaseSignature(it, options.releaseKeys)
+            }
+        selectReleaseFiles(reply, options)
         state.highestRelease = reply.getLong("release")
         state.fetchedRelease = readCompletedRelease()
         state.previousRelease = findStoredRelease()
         state.release = reply
         state.saveFields()
-        reply.optJSONObject("model")?.let {
-            Download(this, it, RELEASE_DIRECTORY_NAME).fetchFile(DOWNLOAD_TIMEOUT_MILLIS)
+        // The previous release stays complete until this one is.
+        val files = listReleaseFiles(reply)
+        val digests = files.map { it.getString("digest") }.toSet()
+        val previousFiles = state.previousRelease?.let(::listReleaseFiles).orEmpty()
+        val retainedDigests = digests + previousFiles.map { it.getString("digest") }
+        for (file in files) {
+            Download(this, file, RELEASE_DIRECTORY_NAME, retainedDigests)
+                .fetchFile(DOWNLOAD_TIMEOUT_MILLIS)
         }
+        deleteOtherFiles(File(directory, RELEASE_DIRECTORY_NAME), digests)
         state.fetchedRelease = state.highestRelease
         state.saveFields()
     }
@@ -292,7 +307,7 @@ constructor(
                 File(directory, RELEASE_DIRECTORY_NAME).list().isNullOrEmpty()
         val completed =
             fields.optJSONObject("release")?.takeIf {
-                mayBeDeleted || it.optJSONObject("model")?.let(::getReleasedFile)?.exists() != false
+                mayBeDeleted || listReleaseFiles(it).map(::getReleasedFile).all(File::exists)
             } ?: fields.optJSONObject("previous_release")
         return max(fields.optLong("fetched_release"), completed?.getLong("release") ?: 0)
     }
@@ -303,8 +318,7 @@ constructor(
             listOf("previous_release", "release").mapNotNull(readFields(releaseFile)::optJSONObject)
         val minimum = readCompletedRelease()
         val releases = readReleases()
-        val stored =
-            releases.filter { it.optJSONObject("model")?.let(::isReleasedFileIntact) != false }
+        val stored = releases.filter { listReleaseFiles(it).all(::isReleasedFileIntact) }
         // A damaged file must not bring back a previous release that has no model.
         val release = stored.lastOrNull()?.takeIf { it.getLong("release") >= minimum }
         if (release != null || "$releases" == "${readReleases()}") return release

@@ -28,12 +28,13 @@ internal fun isModelStored(directory: File, model: JSONObject): Boolean =
 
 /**
  * The resumable download of [model] or of its difference. The file replaces the others in
- * `directoryName`, one of which may be the difference's base.
+ * `directoryName`, one of which may be the difference's base. Those of [retainedDigests] stay.
  */
 internal class Download(
     private val session: Session,
     private val model: JSONObject,
     directoryName: String,
+    private val retainedDigests: Set<String> = emptySet(),
 ) {
     val digest = getDigest(model, "digest")
     private val state = session.state
@@ -127,7 +128,7 @@ internal class Download(
         File(directory, "${getDigest(item, "digest")}.partial")
 
     private fun deleteFiles(predicate: (File) -> Boolean) =
-        directory.listFiles().orEmpty().filter(predicate).forEach(File::delete)
+        deleteOtherFiles(directory, retainedDigests, predicate)
 
     /** Tries the CDN, and then the aggregators. [checkBytes] throws an [IOException]. */
     private fun fetchBytes(
@@ -183,12 +184,14 @@ internal class Download(
             state.checkByteLimit(totalSize - partialFile.length())
             val cipher = key?.let { createFileCipher(it, partialFile.length()) }
             var receivedSize = 0L
+            val rateLimit = key?.let { MinimumRate() }
             try {
                 readChunks(response.body()!!.byteStream()) { chunk, size ->
                     state.recordBytes(size)
                     cipher?.update(chunk, 0, size, chunk)
                     output.write(chunk, 0, size)
                     receivedSize += size
+                    if (partialFile.length() < totalSize) rateLimit?.recordBytes(size)
                     if (partialFile.length() > totalSize) {
                         throw IOException("over $totalSize bytes received")
                     }
@@ -200,6 +203,16 @@ internal class Download(
         }
     }
 }
+
+internal fun deleteOtherFiles(
+    directory: File,
+    retainedDigests: Set<String>,
+    predicate: (File) -> Boolean = { true },
+) =
+    directory
+        .listFiles { file -> file.nameWithoutExtension !in retainedDigests && predicate(file) }
+        .orEmpty()
+        .forEach(File::delete)
 
 /** A digest becomes a file name, so it must not be a path. */
 private fun getDigest(message: JSONObject, key: String): String =

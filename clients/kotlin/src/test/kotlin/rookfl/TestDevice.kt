@@ -25,6 +25,8 @@ private val FINAL_OUTCOMES = setOf(Outcome.JOB_FINISHED, Outcome.CANCELLED, Outc
 private fun printEvent(name: String, vararg fields: Pair<String, Any?>) =
     println(JSONObject(mapOf("event" to name, *fields).filterValues { it != null }))
 
+private fun getStrings(key: String) = settings.optJSONArray(key)?.map { "$it" }.orEmpty()
+
 private fun createHttpClient(): OkHttpClient {
     if (!settings.has("ca_file")) return OkHttpClient()
     val store = KeyStore.getInstance(KeyStore.getDefaultType()).apply { load(null) }
@@ -70,7 +72,9 @@ private fun fetchModels(client: DeviceClient) {
     if (kind == "latest") return printEvent(kind, "version" to client.fetchLatestModel().version)
     val release = if (kind == "stored") client.getStoredRelease() else client.fetchRelease()
     val file = release.model?.file?.path
-    printEvent(kind, "number" to release.number, "file" to file, "error" to release.error?.code)
+    val artifacts = release.artifacts.mapValues { it.value.file.path }.ifEmpty { null }
+    val fields = arrayOf("file" to file, "artifacts" to artifacts, "error" to release.error?.code)
+    printEvent(kind, "number" to release.number, *fields)
 }
 
 private fun createSecureDevice(directory: File, index: Int): SecureDevice? {
@@ -83,7 +87,7 @@ private fun runDevice(arguments: List<String>, token: String, index: Int, http: 
     val directory = File(System.getenv("ROOKFL_STORAGE"), "$index")
     val options =
         DeviceOptions(
-            locale = "iw_IL",
+            locale = settings.optString("locale", "iw_IL"),
             linkClass = 2,
             attributes = mapOf("tier" to "low"),
             appVersion = "1.0",
@@ -97,6 +101,8 @@ private fun runDevice(arguments: List<String>, token: String, index: Int, http: 
             otherJobIds = System.getenv("ROOKFL_OTHER_JOB_IDS")?.split(",").orEmpty(),
             secureDevice = createSecureDevice(directory, index),
             queries = settings.getStringSet("queries").associateWith { ValueSource(::getValues) },
+            releaseArtifacts = getStrings("artifacts").toSet(),
+            releaseKeys = getStrings("release_keys"),
         )
     val provider = TokenProvider { if (it) token else settings.optString("first_token", token) }
     val client = DeviceClient(arguments.drop(1), arguments[0], provider, directory, options, http)

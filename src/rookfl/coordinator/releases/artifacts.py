@@ -1,0 +1,61 @@
+"""The blobs of a job's artifacts and 8-bit copies (journal/release-artifacts.md)."""
+
+import asyncio
+
+from msgspec import structs
+
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.releases import ARTIFACT_VERSION, ModelFile
+from rookfl.core.rounds.jobs import Job
+from rookfl.protocol.encodings import encode_model_copy
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.tensors import compute_digest
+from rookfl.tensors.control_variates import remove_controls
+
+# A coordinator deletes a blob that the job's record does not name this long after its last write.
+UPLOAD_LIFETIME_SECONDS = 3600.0
+
+
+async def store_artifact(replicator: BlobReplicator, job: Job, content: bytes) -> ModelFile:
+    """The caller must name the file in the job's record well within its lifetime."""
+    digest = await asyncio.to_thread(compute_digest, content)
+    record = await replicator.versions.read_version(job, ARTIFACT_VERSION)
+    if digest in record.digests and digest not in job.get_retained_digests(record):
+        message = f"the artifact equals a pruned file of version {ARTIFACT_VERSION}"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+    await replicator.store_on_live(job.create_blob_id(ARTIFACT_VERSION, digest), content)
+    return ModelFile(digest, len(content))
+
+
+async def renew_artifact(replicator: BlobReplicator, job: Job, name: str, digest: str) -> ModelFile:
+    """Store an upload again, because its lifetime may be about to end."""
+    blob_id = job.create_blob_id(ARTIFACT_VERSION, digest)
+    record = await replicator.versions.read_version(job, ARTIFACT_VERSION)
+    try:
+        content = await replicator.read_blob(blob_id)
+    except UnavailableError:
+        if not await replicator.is_blob_lost(blob_id):
+            raise
+        content = None
+    # Every device could download the manifest or a state of that version.
+    if content is None or digest in {*record.digests} - {record.model_digest}:
+        message = f"artifact {name!r} was not uploaded in the last {UPLOAD_LIFETIME_SECONDS:g} s"
+        raise RefusalError(ErrorCode.NOT_FOUND, message)
+    return await store_artifact(replicator, job, content)
+
+
+async def store_quantized_copy(
+    replicator: BlobReplicator, job: Job, source: Job, record: VersionRecord
+) -> ModelFile:
+    """Return the 8-bit copy of a version of `source`: the one that `job` has released, if any."""
+    for release in job.releases:
+        is_same_model = release.model and release.model.digest == record.model_digest
+        if is_same_model and release.quantized_file and not release.is_withdrawn:
+            return await renew_artifact(replicator, job, "int8", release.quantized_file.digest)
+    config = structs.replace(source.config, download_encoding="int8")
+    model = await replicator.read_blob(source.create_blob_id(record.version, record.model_digest))
+    if config.control_variates:
+        model = await asyncio.to_thread(remove_controls, model)
+    content = await asyncio.to_thread(encode_model_copy, config, model)
+    return await store_artifact(replicator, job, content or model)

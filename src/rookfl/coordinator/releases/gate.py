@@ -1,0 +1,96 @@
+"""Checks that completed comparisons cover what a new release replaces, and that they pass."""
+
+from typing import NamedTuple
+
+from msgspec import UNSET
+
+from rookfl.core.quality.gate import list_gate_failures
+from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.releases import (
+    Gate,
+    Release,
+    describe_release,
+    get_gate_baseline,
+    list_gate_baselines,
+)
+from rookfl.core.rounds.jobs import Job
+from rookfl.protocol.errors import ErrorCode, RefusalError
+
+# A comparison that the request does not name must be among this many of the last evaluations.
+SEARCHED_EVALUATION_COUNT = 20
+
+_MAX_LISTED_FAILURE_COUNT = 8
+
+
+class _Comparison(NamedTuple):
+    candidate_name: str
+    candidate_digest: str
+    baseline: Release
+    # None if `baseline` has no model.
+    baseline_digest: str | None
+
+
+def check_gate(
+    job: Job, release: Release, evaluation: FleetEvaluation, recent: list[FleetEvaluation]
+) -> None:
+    """`job` is the record that the transaction compares, so no baseline can be outdated.
+
+    `evaluation` must compare the model with the complete release. Each other comparison must be
+    one of `recent`, which has the newest first.
+    """
+    assert release.gate
+    first, *others = _list_comparisons(job, release)
+    _check_evaluation(job, release.gate, evaluation, first)
+    for comparison in others:
+        if not (matches := [item for item in recent if _has_compared(job, item, comparison)]):
+            raise RefusalError(
+                ErrorCode.GATE_FAILED,
+                f"none of the last {SEARCHED_EVALUATION_COUNT} evaluations compared "
+                f"{comparison.candidate_name} with {describe_release(comparison.baseline)}",
+            )
+        match = max(matches, key=lambda item: item.state == "completed")
+        _check_evaluation(job, release.gate, match, comparison)
+
+
+def _list_comparisons(job: Job, release: Release) -> list[_Comparison]:
+    """The 8-bit copy replaces that of each served release, or else its model."""
+    assert release.model
+    name, comparisons = f"{release.model.job_id}:{release.model.version}", []
+    for baseline in list_gate_baselines(job.releases, job.targeting):
+        digest = baseline.model.digest if baseline.model else None
+        comparisons.append(_Comparison(name, release.model.digest, baseline, digest))
+        if copy := release.quantized_file:
+            digest = baseline.quantized_file.digest if baseline.quantized_file else digest
+            comparisons.append(_Comparison(f"{name} (int8)", copy.digest, baseline, digest))
+    return comparisons
+
+
+def _has_compared(job: Job, evaluation: FleetEvaluation, comparison: _Comparison) -> bool:
+    baseline = evaluation.baseline
+    if baseline is None or evaluation.candidate.model_digest != comparison.candidate_digest:
+        return False
+    # A job ID can be reused, so only a digest identifies the model of another job.
+    if comparison.baseline_digest:
+        return baseline.model_digest == comparison.baseline_digest
+    expected = get_gate_baseline(job.job_id, comparison.baseline)
+    return (baseline.version, baseline.job_id) == expected and not baseline.is_quantized
+
+
+def _check_evaluation(
+    job: Job, gate: Gate, evaluation: FleetEvaluation, comparison: _Comparison
+) -> None:
+    if not _has_compared(job, evaluation, comparison):
+        version, job_id = get_gate_baseline(job.job_id, comparison.baseline)
+        failures = [f"it did not compare {comparison.candidate_name} with {job_id}:{version}"]
+    elif evaluation.state != "completed":
+        failures = [f"it is {evaluation.state}", *filter(None, [evaluation.failure_reason])]
+    elif evaluation.underrepresented_groups is UNSET:
+        failures = ["release 0.5.0 or earlier ran it, and may have omitted devices; repeat it"]
+    else:
+        failures = list_gate_failures(gate, evaluation, job.config)
+    if failures:
+        causes = "; ".join(failures[:_MAX_LISTED_FAILURE_COUNT])
+        subject = f" of {evaluation.candidate}" if evaluation.candidate.is_quantized else ""
+        raise RefusalError(
+            ErrorCode.GATE_FAILED, f"evaluation {evaluation.evaluation_id}{subject}: {causes}"
+        )
