@@ -49,9 +49,9 @@ from testkit.load.load_meter import LoadMeter
 from testkit.stored_slots import read_stored_slots
 from tests.programs import extend_search_path
 
-_JOB_ID = "model"
+JOB_ID = "model"
 # The cohorts of the first rounds are invited together.
-_WARMUP_COUNT = 3
+WARMUP_COUNT = 3
 
 
 class VersionFollower:
@@ -70,11 +70,11 @@ class VersionFollower:
             self.has_stalled = True
             with contextlib.suppress(TimeoutError):
                 await self._operator.wait_for_version(
-                    _JOB_ID, self.version + 1, self._timeout_seconds
+                    JOB_ID, self.version + 1, self._timeout_seconds
                 )
                 self.version, self.has_stalled = self.version + 1, False
             waits.append(round(time.monotonic() - started_at - sum(waits), 2))
-            ended_rounds = (await self._operator.get_job(_JOB_ID)).ended_rounds
+            ended_rounds = (await self._operator.get_job(JOB_ID)).ended_rounds
             self.abandoned_round_ids |= {
                 round_.round_id for round_ in ended_rounds if round_.phase is not Phase.PUBLISHED
             }
@@ -93,7 +93,7 @@ async def measure_storm(follower, fleet, create_storm, ramp_seconds, storm_secon
     meters = [LoadMeter(fleet.get_process_ids)]
     async with asyncio.TaskGroup() as tasks:
         fleet_tasks = [tasks.create_task(fleet.run())]
-        await follower.time_versions("ramp_up", _WARMUP_COUNT, ramp_seconds)
+        await follower.time_versions("ramp_up", WARMUP_COUNT, ramp_seconds)
         fleet_tasks.append(tasks.create_task(meters[0].sample_utilization()))
         before = await follower.time_versions("before", round_count)
         storm = await create_storm()
@@ -146,10 +146,10 @@ def run_benchmark(
     model = encode_tensors(create_model(preset, scenario.seed))
 
     async def measure_job(cluster):
-        target = Target(cluster.device_urls, _JOB_ID, cluster.device_key, cluster.ca_file)
+        target = Target(cluster.device_urls, JOB_ID, cluster.device_key, cluster.ca_file)
 
         async def create_storm():
-            slots = await read_stored_slots(cluster, _JOB_ID) if has_stored_state else None
+            slots = await read_stored_slots(cluster, JOB_ID) if has_stored_state else None
             arriving = structs.replace(
                 scenario, ramp_up_seconds=arrival_seconds * scenario.time_scale
             )
@@ -157,7 +157,7 @@ def run_benchmark(
 
         async with HttpTransport(cluster.ca_file) as transport:
             operator = create_operator(cluster, transport)
-            await operator.create_job(_JOB_ID, config, model)
+            await operator.create_job(JOB_ID, config, model)
             follower = VersionFollower(operator, timeout_seconds)
             summary = await measure_storm(
                 follower,
@@ -167,8 +167,8 @@ def run_benchmark(
                 arrival_seconds + stay_seconds,
                 round_count,
             )
-            await operator.stop_job(_JOB_ID)
-            is_verified = await verify_history(operator, _JOB_ID, follower.version)
+            await operator.stop_job(JOB_ID)
+            is_verified = await verify_history(operator, JOB_ID, follower.version)
         return summary | {"verified": is_verified}
 
     with start_cluster(

@@ -28,7 +28,7 @@ Concurrent responses of the origin share one ciphertext, which is freed with the
 
 The origin serves the ciphertext of a staged version, and the file's owner downloads each difference through the CDN once it has derived it.
 The first phones then find it cached, at least at that edge. nginx needs this: a request that waits for its cache lock checks it only every 500 ms, so `cdn.conf` also gives up the lock after 100 ms.
-`ArtifactStore.distribute_file` is where an upload to object storage would go.
+`ArtifactStore.distribute_file` also uploads to the [artifact store](artifact-store.md).
 
 Not built: phones that download the ciphertext during the publication, and get only the key with the assignment. In `experiments.round_gap` on busy cores, storing and committing
 a version took 0.35 s, and fetching the model and deriving its files took 0.28 s of the same time. A further check-in would cost more than the rest.
@@ -40,6 +40,6 @@ The conformance kit's eight `cdn` scenarios add a 401, a redirect, `Retry-After`
 
 ## Limits
 
-- A CDN that trickles bytes looks like a slow link, and is not left. After the response's head, the Python client waits for its usual 12 s of silence, and the others for 3 s.
+- A CDN that trickles bytes looks like a slow link. [artifact-store](artifact-store.md#a-slow-cdn) has the rate below which clients leave it.
 - A phone needs a second connection, and a third if 8 s pass before the opening. That is two round trips for a fast phone, which has time. A slow one has just fetched its catch-up.
 - The gain in CPU time was not measured on idle cores. Two runs with 600 invited verified their versions, but their load was saturated. [The profile](derived-files.md#cpu-time) suggests 6 to 14 s per 6,000.

@@ -1,6 +1,7 @@
 """nginx with deploy/nginx/cdn.conf as a local cluster's CDN."""
 
 import contextlib
+import os
 import resource
 import socket
 import subprocess
@@ -46,16 +47,20 @@ def write_nginx_config(directory, replacements):
     return ["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]
 
 
-def set_download_url(cluster, url):
+def set_download_url(cluster, url, **settings):
     """It takes effect at each aggregator's next start."""
     for name in (*cluster.aggregator_names, *cluster.selector_names):
         path = cluster.directory / name / NODE_FILE
-        path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | {"download_url": url}))
+        table = tomllib.loads(path.read_text()) | {"download_url": url} | settings
+        path.write_text(tomli_w.dumps(table))
 
 
 @contextlib.contextmanager
-def run_cdn(cluster, worker_count=1):
-    """Enter this before `cluster` starts. The CDN uses TLS if its origin, one aggregator, does."""
+def run_cdn(cluster, worker_count=1, store_url=None):
+    """Enter this before `cluster` starts. The CDN uses TLS if its origin, one aggregator, does.
+
+    `store_url` becomes the `[artifact_store]`, at the endpoint in the environment.
+    """
     directory, name = cluster.directory / "cdn", cluster.aggregator_names[-1]
     config = cluster.read_node_config(name)
     origin, host = urlsplit(config.listener.url), config.listener.host
@@ -77,11 +82,19 @@ def run_cdn(cluster, worker_count=1):
     else:
         directives = " ssl_certificate", " proxy_ssl_verify", " proxy_ssl_trusted_certificate"
         replacements |= dict.fromkeys(directives, " #")
+    replacements["/etc/nginx/rookfl-store"] = directory / "store"
+    if store_url:
+        bucket_url = store_url.replace("s3:/", os.environ["AWS_ENDPOINT_URL"])
+        store_replacements = {
+            "https://bucket.s3.example/prefix": bucket_url,
+            " proxy_ssl_trusted_certificate": " #",
+        }
+        copy_shipped_file("nginx/store.conf", directory, store_replacements)
     copy_shipped_file("nginx/cdn.conf", directory, replacements)
     settings = {"rookfl.conf": "cdn.conf", "processes auto": f"processes {worker_count}"}
     settings["nofile 131072"] = f"nofile {resource.getrlimit(resource.RLIMIT_NOFILE)[1]}"
     url = f"{origin.scheme}://{host}:{port}"
-    set_download_url(cluster, url)
+    set_download_url(cluster, url, **{"artifact_store": {"url": store_url}} if store_url else {})
     with subprocess.Popen(write_nginx_config(directory, settings), cwd=directory) as process:
         try:
             end_time = time.monotonic() + _START_TIMEOUT_SECONDS

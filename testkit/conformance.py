@@ -42,6 +42,7 @@ CDN_SCENARIO_FAULTS = {
     "cdn_unauthenticated": [("cdn", "unauthenticated")],
     "cdn_redirect": [("cdn", "http_redirect")],
     "cdn_stall": [("cdn", "stall")],
+    "cdn_slow": [("cdn", "slow_body")],
     "cdn_cut": [("cdn", "cut_body")],
     "cdn_wrong_bytes": [("cdn", "corrupt_body")],
 }

@@ -213,6 +213,13 @@ class FaultProxy:
                 return None
             case "corrupt_body":
                 content = content[:-1] + bytes([content[-1] ^ 0x40])
+            case "slow_body":
+                return web.Response(body=iterate_slowly(content), **head)
+            case "swap_artifacts":
+                message = json.loads(content)
+                names, files = zip(*message["artifacts"].items(), strict=True)
+                artifacts = dict(zip(names, reversed(files), strict=True))
+                content = json.dumps(message | {"artifacts": artifacts}).encode()
             case "cut_body" | "stall_body":
                 response = web.StreamResponse(**head)
                 response.content_length = len(content)

@@ -55,7 +55,8 @@ def run_s3_server(directory):
         server = S3Server(f"{host}:{ports['s3']}", "rookfl-test", secrets.token_hex(16))
         credentials = {"accessKey": ACCESS_KEY_ID, "secretKey": server.secret_access_key}
         identity = {"name": "test", "credentials": [credentials], "actions": ["Admin"]}
-        (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        reader = {"name": "anonymous", "actions": [f"Read:{server.bucket}"]}
+        (directory / "s3.json").write_text(json.dumps({"identities": [identity, reader]}))
         command = ["weed", "server", "-dir=.", f"-ip={host}", f"-ip.bind={host}", *_OPTIONS]
         for name, port in ports.items():
             # The services reach each other through these sockets, so no two servers share a port.

@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot reach an etcd majority."
+      - alert: RookflArtifactStoreFailing
+        expr: max by (node) (rookfl_cluster_artifact_store_failing) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} finds the artifact store down, slow or wrong."
       - alert: RookflNodeNotReady
         # The coordinators do not report a node that was never admitted.
         expr: |

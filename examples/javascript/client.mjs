@@ -413,7 +413,7 @@ export class DeviceClient {
     const transport = this.#transport;
     return transport.retryRequest(transport.getEntryUrl(pathOrUrl), deadline, async (url) => {
       const reply = await transport.sendRequest(url, request);
-      checkReply(reply);
+      await checkReply(reply);
       return reply;
     });
   }

@@ -13,6 +13,13 @@ minQuorum: 1000
 keyHolders: {}
 enrollmentKeys: []
 requireSecureAggregation: false
+# A CDN for the devices' downloads, such as https://cdn.example.com (docs/artifacts.md).
+downloadUrl: ""
+artifactStore:
+  # Such as s3://bucket/prefix.
+  url: ""
+  # A Secret whose keys are the AWS_* variables. Only aggregators get it.
+  secretName: ""
 # No two pods of one role share a value of this node label.
 topologyKey: kubernetes.io/hostname
 

@@ -2,6 +2,7 @@
 
 from functools import lru_cache, partial
 
+from rookfl.aggregator.downloads.bucket import ArtifactBucket
 from rookfl.aggregator.downloads.cdn import CdnOrigin, FileId
 from rookfl.aggregator.model_parts import ModelParts
 from rookfl.core.records.identifiers import BlobId
@@ -19,7 +20,7 @@ class ArtifactStore:
     """Files by digest. Each `fetch_` method checks it, and leaves caching to its caller.
 
     The coordinators store the models. Copies and differences have only URLs, because the
-    aggregators derive them. `download_url` is None without a CDN.
+    aggregators derive them. `download_url` is None without a CDN, and `store_url` without a store.
     """
 
     def __init__(
@@ -28,11 +29,13 @@ class ArtifactStore:
         transport: PeerTransport,
         cluster_key: bytes,
         download_url: str | None = None,
+        store_url: str | None = None,
     ) -> None:
         self._view = view
         self._transport = transport
         self.download_url = download_url
         self.cdn = CdnOrigin(cluster_key)
+        self.bucket = ArtifactBucket(view, self.cdn, store_url) if store_url else None
         self.model_parts = ModelParts(view, transport)
         self.locate_file = lru_cache(_LOCATION_CACHE_SIZE)(self._locate_file)
 
@@ -41,8 +44,10 @@ class ArtifactStore:
         url, cdn = self.locate_file(FileId(job_id, digest))
         return ModelVersion(version, digest, size, url, cdn=cdn)
 
-    def distribute_file(self, file_id: FileId) -> None:
-        """Start to copy a file to the CDN, if there is one. Its version may be unpublished."""
+    def distribute_file(self, file_id: FileId, content: bytes) -> None:
+        """Start to copy a file to the store and the CDN, if any. Its version may be unpublished."""
+        if self.bucket:
+            self.bucket.request_upload(file_id, content)
         if cdn := self.locate_file(file_id)[1]:
             self.cdn.request_fill(cdn)
 

@@ -49,6 +49,7 @@ async def run_aggregator(config: AggregatorConfig, role: Role = "aggregator") ->
             buffers,
             task_group,
             config.download_url,
+            config.artifact_store.url if config.artifact_store and not is_selector else None,
         )
         key_guard = ClusterKeyGuard(runtime.view)
         runtime.view.status.find_exclusion = key_guard.find_exclusion
@@ -92,6 +93,7 @@ async def run_aggregator(config: AggregatorConfig, role: Role = "aggregator") ->
             task_group.create_task(key_guard.run())
             ca_file = config.peer_tls.ca_file if config.peer_tls else None
             task_group.create_task(aggregator.artifacts.cdn.fill_cache(ca_file))
+            task_group.create_task(aggregator.monitor_store())
             task_group.create_task(runtime.view.run())
             task_group.create_task(buffers.spill_stalled_bodies())
             task_group.create_task(buffers.arrays.release_memory())

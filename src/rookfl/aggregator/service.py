@@ -31,6 +31,7 @@ from rookfl.node.peers.downloads import (
     GetModelPart,
     MeasureRoundTrip,
     StageVersion,
+    StoreReleasedFile,
 )
 from rookfl.node.peers.learning import GetArrivals
 from rookfl.node.peers.lifecycle import GetScores
@@ -74,10 +75,14 @@ class Aggregator:
         buffers: UploadBuffers,
         task_group: asyncio.TaskGroup,
         download_url: str | None = None,
+        store_url: str | None = None,
     ) -> None:
-        self.artifacts = artifacts = ArtifactStore(view, transport, cluster_key, download_url)
+        self.artifacts = artifacts = ArtifactStore(
+            view, transport, cluster_key, download_url, store_url
+        )
         caches = JobCaches(view, artifacts, cluster_key, ticket_keys)
         self.view = view
+        self._load_release = caches.load_released_model
         self._model_parts = artifacts.model_parts
         self._relay = CheckpointRelay(view, transport, cluster_key)
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays, self._relay)
@@ -86,7 +91,9 @@ class Aggregator:
         self._reducer = SliceReducer(view, transport, self._checkpoints)
         self._deriver = FileDeriver(view, transport, caches)
         self.models = ModelService(view, caches, artifacts, self._deriver)
-        self._prefetcher = ModelPrefetcher(view, caches, self.models.differences, task_group)
+        self._prefetcher = ModelPrefetcher(
+            view, caches, self.models.differences, task_group, artifacts.bucket
+        )
         self.shards = ShardManager(view, transport, caches, self._checkpoints, task_group)
         replicator = SealedCheckpointReplicator(view, self._checkpoints, task_group)
         view.events.listeners.append(replicator.start_replications)
@@ -97,6 +104,10 @@ class Aggregator:
         self.updates = UpdateService(
             view, caches, self.shards, buffers, self._arrivals, key_holders
         )
+
+    async def monitor_store(self) -> None:
+        if bucket := self.artifacts.bucket:
+            await bucket.run(self._load_release)
 
     async def handle_peer_request(self, request: PeerRequest) -> Buffer:
         match request:
@@ -134,6 +145,8 @@ class Aggregator:
                 return await self._model_parts.load_part(request)
             case GetDerivedFile():
                 return await self._deriver.serve_peer(request)
+            case StoreReleasedFile(job_id, file) if bucket := self.artifacts.bucket:
+                return (await bucket.store_release(job_id, file, self._load_release)).encode()
             case MeasureRoundTrip():
                 return b""
             case GetBlob():

@@ -134,6 +134,8 @@ async def list_nodes(client: "OperatorClient", as_json: JsonOption = False) -> N
         ]
         for node in cluster.nodes
     ]
+    for name, problem in cluster.artifact_store_problems.items():
+        typer.echo(f"warning: {escape_unprintable(f'{name}: {problem}')}", err=True)
     for holder in cluster.key_holders:
         state = "ready" if holder.is_ready else "not_ready"
         rows.append([holder.name, "key-holder", state, "-", holder.url, "-", "-"])

@@ -113,6 +113,8 @@ def write_deployment(inventory: Inventory, directory: Path) -> None:
     def create_address(name: str, node: CoordinatorHost | AggregatorHost) -> NodeAddress:
         settings = {"data_directory": f"{inventory.data_directory}/{name}", **inventory.settings}
         if isinstance(node, CoordinatorHost):
+            settings.pop("download_url", None)
+            settings.pop("artifact_store", None)
             settings.setdefault("min_quorum", inventory.min_quorum)
             if inventory.require_secure_aggregation:
                 settings.setdefault("require_secure_aggregation", True)

@@ -61,7 +61,9 @@ class Coordinator:
         self.replicator = BlobReplicator(view, transport, store, coordinator_urls)
         self.commands = JobCommands(view, self.replicator, plugin_timeout_seconds)
         self.retention = RetentionCommands(view, self.replicator, self.commands)
-        self.releases = ReleaseCommands(view, self.replicator, self.commands, release_key_file)
+        self.releases = ReleaseCommands(
+            view, transport, self.replicator, self.commands, release_key_file
+        )
         self.evaluations = EvaluationCommands(view, self.replicator, self.commands)
         self.forecaster = DiskForecaster(view, store)
         self._transport = transport

@@ -1,7 +1,6 @@
 """Which noise a key holder accepts, and the secret from which its pair draws it."""
 
 import hashlib
-import threading
 from concurrent.futures import Future
 
 import numpy as np
@@ -16,6 +15,7 @@ from rookfl.core.privacy.holder_noise import draw_noise
 from rookfl.core.secure.plans import get_max_norm
 from rookfl.node.key_holders.config import KeyHolderConfig
 from rookfl.system.serialization.hashing import hash_parts
+from rookfl.system.tasks import start_daemon_thread
 
 _FIELD_PRIME = 2**255 - 19
 # The leader computes the same epsilon from other floating-point terms.
@@ -60,18 +60,9 @@ class NoiseSource:
         keys = {key.holder_index: key.signing_key for key in descriptor.attempt_keys}
         secret = derive_pair_secret(self._signing_key, keys.get(index, self._pinned_keys[index][0]))
         max_norm, count = get_max_norm(descriptor), descriptor.slice_count * descriptor.value_count
-        result: Future[NDArray[np.int32]] = Future()
-
-        def set_result() -> None:
-            try:
-                result.set_result(
-                    draw_noise(secret, descriptor.attempt.job_id, noise, max_norm, count)
-                )
-            except Exception as error:
-                result.set_exception(error)
-
-        threading.Thread(target=set_result, daemon=True).start()
-        return result
+        return start_daemon_thread(
+            lambda: draw_noise(secret, descriptor.attempt.job_id, noise, max_norm, count)
+        )
 
 
 def derive_pair_secret(signing_key: Ed25519PrivateKey, partner_key: bytes) -> bytes:

@@ -118,6 +118,10 @@ class NodeConfig(Settings, frozen=True, kw_only=True):
         check_tls_files(self.tls_tables)
 
 
+class ArtifactStoreConfig(Settings, frozen=True):
+    url: Annotated[str, Meta(pattern=r"\As3://[A-Za-z0-9_.=:+/-]+\Z")]
+
+
 class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
     # Aggregators that can fail together, such as those on one host, share a failure domain.
     failure_domain: NodeName
@@ -131,6 +135,9 @@ class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
     # A CDN whose origin is any aggregator. It serves encrypted files, and gets no token. It takes
     # most of the aggregators' traffic, and is off because it needs one (journal/cdn.md).
     download_url: Url | None = None
+    # A bucket as the CDN's first origin, so that its misses cost the aggregators nothing. It is off
+    # because it needs one. Set it for a CDN with many edges (journal/artifact-store.md).
+    artifact_store: ArtifactStoreConfig | None = None
     # They verify EdDSA device tokens. `reload_addresses` changes them in place.
     enrollment_keys: list[PublicKeyText] = []  # noqa: RUF012
 

@@ -222,6 +222,8 @@ class JobStatus(Struct, frozen=True):
     version_gaps: VersionGaps = ()
     # The name of the live coordinator that runs the job's rounds.
     leader: str | None = None
+    # One of the cluster's `artifact_store_problems`. It delays new releases, but no round.
+    artifact_store_problem: str | None = None
     # Only in the list of all jobs.
     summary: JobSummary | None = None
 
@@ -261,6 +263,8 @@ class ClusterStatus(Struct, frozen=True):
     unreadable_jobs: dict[str, str] = {}
     # As the answering coordinator last found them.
     key_holders: list[KeyHolderStatus] = []
+    # By aggregator name: why its `[artifact_store]` is down, slow or wrong.
+    artifact_store_problems: dict[str, str] = {}
 
 
 def format_unix_time(unix_time: float | None) -> str:

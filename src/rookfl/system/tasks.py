@@ -1,7 +1,9 @@
 """Tasks whose result may never be needed."""
 
 import asyncio
-from collections.abc import Coroutine
+import threading
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
@@ -22,6 +24,21 @@ async def run_to_completion(coroutine: Coroutine[Any, Any, Result]) -> Result:
     task.add_done_callback(_detached_tasks.discard)
     await asyncio.wait([task])
     return task.result()
+
+
+def start_daemon_thread(function: Callable[[], Result]) -> Future[Result]:
+    """Unlike an executor's thread, it does not delay the exit of the process."""
+    future = Future[Result]()
+    future.set_running_or_notify_cancel()
+
+    def set_result() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=set_result, daemon=True).start()
+    return future
 
 
 def has_failed(task: asyncio.Task[Any]) -> bool:

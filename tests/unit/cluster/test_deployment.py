@@ -39,7 +39,7 @@ def test_each_node_gets_only_its_own_secrets(tmp_path):
     cluster = generate_files(tmp_path)
     shared = {"peer.token", "monitoring.token", "ca.pem", "node.pem", "node.key"}
     for name, expected in [
-        ("c1", {"operator.token"}),
+        ("c1", {"operator.token", "release.key"}),
         ("a1", {"cluster.key", "device.key", "ticket.key"}),
     ]:
         names = {path.name for path in read_files(cluster.directory / name)}

@@ -8,6 +8,12 @@ data:
     min_quorum = {{ int .Values.minQuorum }}
     enrollment_keys = {{ toJson .Values.enrollmentKeys }}
     require_secure_aggregation = {{ .Values.requireSecureAggregation }}
+    {{- with .Values.downloadUrl }}
+    settings.download_url = {{ . | quote }}
+    {{- end }}
+    {{- with .Values.artifactStore.url }}
+    settings.artifact_store.url = {{ . | quote }}
+    {{- end }}
     {{- range $name, $holder := .Values.keyHolders }}
 
     [key_holders.{{ $name | quote }}]

@@ -84,6 +84,10 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+          {{- if and (eq $role "aggregator") $.Values.artifactStore.secretName }}
+          envFrom:
+            - secretRef: {name: {{ $.Values.artifactStore.secretName | quote }}}
+          {{- end }}
           ports:
             - {name: https, containerPort: {{ $layout.port }}}
           readinessProbe:
@@ -126,6 +130,9 @@ spec:
                     {{- range get $keyRings $role }}
                     - {key: {{ . }}.accepted, path: {{ $pod }}/secrets/{{ . }}.accepted}
                     - {key: {{ . }}.history, path: {{ $pod }}/secrets/{{ . }}.history}
+                    {{- end }}
+                    {{- if eq $role "coordinator" }}
+                    - {key: release.key, path: {{ $pod }}/secrets/release.key}
                     {{- end }}
                     - {key: ca.pem.history, path: {{ $pod }}/secrets/ca.pem.history}
               {{- end }}

@@ -19,6 +19,7 @@ from rookfl.protocol.cdn import KEY_SIZE, create_file_cipher
 from rookfl.protocol.device import CDN_FILE_PATH, CdnFile
 from rookfl.protocol.differences import Bytes
 from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.tensors import compute_digest
 
 logger = logging.getLogger(__name__)
 
@@ -47,11 +48,13 @@ class CdnOrigin:
         self._fill_urls = asyncio.Queue[str](_MAX_FILL_COUNT)
 
     def describe_file(self, download_url: str, file_id: FileId) -> CdnFile:
+        url = download_url + CDN_FILE_PATH.format(name=self.format_name(file_id))
+        return CdnFile(url, self._derive_key(file_id.digest).hex())
+
+    def format_name(self, file_id: FileId) -> str:
         """The name is encrypted too, because a digest and any device's token give the file."""
         text = bytes.fromhex(file_id.digest) + f"{file_id.job_id}/{file_id.source}".encode()
-        name = base64.urlsafe_b64encode(self._name_cipher.encrypt(text, None)).rstrip(b"=")
-        url = download_url + CDN_FILE_PATH.format(name=name.decode())
-        return CdnFile(url, self._derive_key(file_id.digest).hex())
+        return base64.urlsafe_b64encode(self._name_cipher.encrypt(text, None)).decode().rstrip("=")
 
     def parse_name(self, name: str) -> FileId:
         """Raises `RefusalError` unless an aggregator of this cluster has issued `name`."""
@@ -70,6 +73,10 @@ class CdnOrigin:
                     encrypted = await asyncio.to_thread(cipher.update, content)
                     ciphertext = self._ciphertexts[digest] = np.frombuffer(encrypted, np.uint8)
         return ciphertext.data
+
+    async def is_file_intact(self, digest: str, ciphertext: bytes) -> bool:
+        cipher = create_file_cipher(self._derive_key(digest))
+        return await asyncio.to_thread(lambda: compute_digest(cipher.update(ciphertext))) == digest
 
     def request_fill(self, file: CdnFile) -> None:
         with contextlib.suppress(asyncio.QueueFull):

@@ -72,7 +72,7 @@ class DifferenceService:
             url, cdn = self._artifacts.locate_file(file_id)
             difference = Difference(file.base_digest, file.digest, len(file.content), url, cdn)
             if file_id not in index.derivations and self._deriver.is_owner(job.job_id, copy.kind):
-                self._artifacts.distribute_file(file_id)
+                self._artifacts.distribute_file(file_id, file.content)
             index.derivations[file_id] = derivation
         file_id = self._identify_file(job, copy.name, file.copy_digest)
         index.derivations[file_id] = Derivation(copy)

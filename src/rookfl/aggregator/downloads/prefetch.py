@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import logging
 
-from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.caches import DerivedFile, JobCaches
+from rookfl.aggregator.downloads.bucket import ArtifactBucket
+from rookfl.aggregator.downloads.cdn import FileId
 from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.downloads import has_differences
@@ -28,7 +30,9 @@ class ModelPrefetcher:
         caches: JobCaches,
         differences: DifferenceService,
         task_group: asyncio.TaskGroup,
+        bucket: ArtifactBucket | None,
     ) -> None:
+        self._bucket = bucket
         self._differences = differences
         self._view = view
         self._caches = caches
@@ -57,6 +61,13 @@ class ModelPrefetcher:
         is_new = job.latest.version > before.latest.version or not was_assigned
         return is_new and self._view.snapshot.is_assigned(job.job_id, node)
 
+    def _upload_file(self, job: Job, file: DerivedFile) -> None:
+        """One aggregator stores the download of a round without differences."""
+        snapshot = self._view.snapshot
+        owner = min(snapshot.get_job_aggregators(job.job_id), default=None)
+        if self._bucket and owner == self._view.node.instance:
+            self._bucket.request_upload(FileId(job.job_id, file.digest), file.content)
+
     async def _load_cohorts(self, job_id: str) -> None:
         with isolate_errors(f"prefetching job {job_id}"), contextlib.suppress(UnavailableError):
             await self._caches.rounds.load_cohorts(job_id)
@@ -64,10 +75,11 @@ class ModelPrefetcher:
     async def _load_model(self, job: Job) -> None:
         with isolate_errors(f"prefetching job {job.job_id}"), contextlib.suppress(UnavailableError):
             timer = StepTimer()
-            await self._caches.load_model(job.job_id, job.latest)
+            model = await self._caches.load_model(job.job_id, job.latest)
             timer.end_step("fetch")
             if not (job.invited_rounds and has_differences(job.config)):
-                await self._caches.load_quantized_model(job.job_id, job.latest)
+                copy = await self._caches.load_quantized_model(job.job_id, job.latest)
+                self._upload_file(job, copy or DerivedFile(job.latest.model_digest, model))
                 return
             await self._differences.prepare_files(job)
             timer.end_step("encode")

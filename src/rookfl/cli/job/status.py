@@ -162,6 +162,8 @@ def print_job(job: JobStatus, as_json: bool) -> None:
     if job.config.source:
         print(f"Source   {escape_line(describe_source(job.config.source))}")
     print(f"State    {format_state(job)}")
+    if problem := job.artifact_store_problem:
+        print(f"Store    {escape_line(problem)}")
     if regression := job.regression:
         print(f"Alert    regression: {escape_line(str(regression))}")
         print(

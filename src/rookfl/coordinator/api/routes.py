@@ -120,6 +120,7 @@ class OperatorRoutes:
             nodes,
             dict(snapshot.unreadable_jobs),
             self._key_holders.list_statuses(),
+            snapshot.get_store_problems(),
         )
         return create_json_response(status)
 
@@ -363,6 +364,7 @@ def _get_status(
     leader = snapshot.live_nodes.get(snapshot.get_job_leader(job.job_id).instance or "")
     status = JobStatus(
         leader=leader.name if leader else None,
+        artifact_store_problem=next(iter(snapshot.get_store_problems().values()), None),
         job_id=job.job_id,
         config=job.config,
         next_config=job.next_config,

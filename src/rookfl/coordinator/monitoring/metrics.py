@@ -101,6 +101,12 @@ class CoordinatorCollector(Collector):
                 {(n.name, c): 1 for n in ready_nodes.values() if (c := snapshot.get_impairment(n))},
                 ["node", "cause"],
             )
+            yield create_metric(
+                "cluster_artifact_store_failing",
+                "Present while an aggregator finds its artifact store down, slow or wrong.",
+                dict.fromkeys(snapshot.get_store_problems(), 1),
+                ["node"],
+            )
             yield from self._collect_job_metrics(snapshot)
             yield self._outlier_metrics.collect_counts(
                 snapshot.jobs.values(), view.clock.get_time()

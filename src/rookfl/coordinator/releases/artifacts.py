@@ -1,20 +1,33 @@
-"""The blobs of a job's artifacts and 8-bit copies (journal/release-artifacts.md)."""
+"""Stores the files of a new release (journal/release-artifacts.md)."""
 
 import asyncio
+import itertools
+import math
+from functools import partial
 
 from msgspec import structs
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.core.records.releases import ARTIFACT_VERSION, ModelFile
+from rookfl.core.records.releases import ARTIFACT_VERSION, ModelFile, Release, ReleasedModel
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.nodes import Node
+from rookfl.node.peers.downloads import StoreReleasedFile
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.encodings import encode_model_copy
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.storage.hedging import call_all, call_hedged
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.tensors import compute_digest
 from rookfl.tensors.control_variates import remove_controls
 
 # A coordinator deletes a blob that the job's record does not name this long after its last write.
 UPLOAD_LIFETIME_SECONDS = 3600.0
+
+# Below a client's read timeout. The uploads continue, and the client repeats its request.
+_STORE_TIMEOUT_SECONDS = 5.0
+_STORE_RETRY_SECONDS = 0.2
+_MAX_UPLOADER_COUNT = 2
 
 
 async def store_artifact(replicator: BlobReplicator, job: Job, content: bytes) -> ModelFile:
@@ -59,3 +72,31 @@ async def store_quantized_copy(
         model = await asyncio.to_thread(remove_controls, model)
     content = await asyncio.to_thread(encode_model_copy, config, model)
     return await store_artifact(replicator, job, content or model)
+
+
+async def wait_for_stores(
+    snapshot: Snapshot, transport: PeerTransport, job_id: str, release: Release
+) -> None:
+    """Return once each `[artifact_store]` has the release's files, or raise `UnavailableError`.
+
+    Aggregators upload them, because no coordinator has the key that encrypts the CDN's files.
+    """
+    get_time = asyncio.get_running_loop().time
+    deadline = get_time() + _STORE_TIMEOUT_SECONDS
+
+    async def store_file(request: StoreReleasedFile, node: Node) -> None:
+        while reason := (await transport.call(node.peer_url, request)).decode():
+            if get_time() > deadline:
+                raise UnavailableError(reason)
+            await asyncio.sleep(_STORE_RETRY_SECONDS)
+
+    async def store_on_any(target: tuple[list[Node], ReleasedModel]) -> None:
+        call = partial(store_file, StoreReleasedFile(job_id, target[1]))
+        await call_hedged(call, target[0][:_MAX_UPLOADER_COUNT], hedge_seconds=math.inf)
+
+    stores = snapshot.get_store_aggregators().values()
+    try:
+        await call_all(store_on_any, list(itertools.product(stores, release.list_files(job_id))))
+    except UnavailableError as error:
+        message = f"the artifact store lacks the release's files: {error.detail}"
+        raise UnavailableError(message) from error

@@ -16,6 +16,7 @@ from rookfl.coordinator.releases.artifacts import (
     UPLOAD_LIFETIME_SECONDS,
     renew_artifact,
     store_quantized_copy,
+    wait_for_stores,
 )
 from rookfl.coordinator.releases.fallbacks import (
     READ_TIMEOUT_SECONDS,
@@ -43,6 +44,7 @@ from rookfl.core.records.releases import (
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.targeting import TargetingConfig, get_conditions
+from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, UnavailableError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
@@ -58,12 +60,14 @@ class ReleaseCommands:
     def __init__(
         self,
         view: ClusterView,
+        transport: PeerTransport,
         replicator: BlobReplicator,
         commands: JobCommands,
         key_file: Path | None,
     ) -> None:
         self._key_file = key_file
         self._view = view
+        self._transport = transport
         self._replicator = replicator
         self._commands = commands
 
@@ -126,6 +130,7 @@ class ReleaseCommands:
         if request.is_dry_run:
             _apply_change(change, await self._view.get_job(job_id))
             return
+        await wait_for_stores(self._view.snapshot, self._transport, job_id, draft)
         description = f"released version {record.version} of job {source.job_id}"
         await self._commit_history(job_id, command, description, change, operator)
 

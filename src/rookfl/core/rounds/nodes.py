@@ -96,6 +96,9 @@ class Heartbeat(Struct, frozen=True, omit_defaults=True):
     # Of a coordinator. See `LocalStatus`.
     is_compiling: bool = False
     has_resigned: bool = False
+    # An aggregator's `[artifact_store]`, and its last failure unless a probe has succeeded since.
+    artifact_store_url: str | None = None
+    artifact_store_problem: str | None = None
 
     def get_return_times(self, job_id: str) -> ReturnTimes:
         return self.return_times.get(job_id, self.return_times.get("", ReturnTimes()))

@@ -2,6 +2,7 @@
 
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.releases import ReleasedModel
 from rookfl.node.peers import PeerRequest
 
 
@@ -43,6 +44,13 @@ class GetDerivedFile(PeerRequest, frozen=True):
     copy: CopyFields
     is_difference: bool
     base: CopyFields | None
+
+
+class StoreReleasedFile(PeerRequest, frozen=True):
+    """To an aggregator. The reply says why its `[artifact_store]` lacks the file, or is empty."""
+
+    job_id: str
+    file: ReleasedModel
 
 
 class MeasureRoundTrip(PeerRequest, frozen=True):

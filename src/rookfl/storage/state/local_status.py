@@ -43,6 +43,8 @@ class LocalStatus:
     redirect_counts: dict[str, int] = field(default_factory=dict)
     return_times: dict[str, ReturnTimes] = field(default_factory=dict)
     upload_url: str | None = None
+    artifact_store_url: str | None = None
+    artifact_store_problem: str | None = None
     cluster_key_id: str | None = None
     # The node updates these collections in place.
     coordinator_names: Collection[str] = ()
@@ -66,6 +68,8 @@ class LocalStatus:
             is_ready=is_ready and not self.is_disk_low and self.is_voting(),
             jobs_with_candidates=job_ids,
             upload_url=self.upload_url,
+            artifact_store_url=self.artifact_store_url,
+            artifact_store_problem=self.artifact_store_problem,
             format_version=FORMAT_VERSION,
             job_failures=dict(list(self.job_failures.items())[-_MAX_FAILURE_COUNT:]),
             available_disk_bytes=self.available_disk_bytes,

@@ -82,6 +82,25 @@ class Snapshot:
             and not self.is_outdated(node)
         }
 
+    def get_store_aggregators(self) -> dict[str, list[Node]]:
+        """Return the aggregators by their `[artifact_store]`, those without a problem first.
+
+        Dead ones count only if all are dead.
+        """
+        nodes = [node for node in self.nodes.values() if node.role == "aggregator"]
+        nodes = [node for node in nodes if node.instance in self.live_nodes] or nodes
+        nodes.sort(key=lambda n: (bool(self.heartbeats[n.name].artifact_store_problem), n.name))
+        stores: dict[str, list[Node]] = {}
+        for node in nodes:
+            if url := self.heartbeats[node.name].artifact_store_url:
+                stores.setdefault(url, []).append(node)
+        return stores
+
+    def get_store_problems(self) -> dict[str, str]:
+        """Return what live aggregators report of their `[artifact_store]`, by node name."""
+        names = sorted(node.name for node in self.live_nodes.values())
+        return {n: text for n in names if (text := self.heartbeats[n].artifact_store_problem)}
+
     def is_outdated(self, node: Node) -> bool:
         """Whether `node` runs an earlier release than some job's format requires."""
         format_version = self.heartbeats[node.name].format_version

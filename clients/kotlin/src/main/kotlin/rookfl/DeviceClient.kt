@@ -114,7 +114,8 @@ constructor(
      */
     fun getStoredRelease(): Release {
         val reply = findStoredRelease() ?: return Release(readFetchedRelease(), null)
-        fun openFile(file: JSONObject) = PublishedModel(file.getLong("version"), getReleasedFile(file))
+        fun openFile(file: JSONObject) =
+            PublishedModel(file.getLong("version"), getReleasedFile(file))
         val model = reply.optJSONObject("model")?.let(::openFile)
         val artifacts = getArtifacts(reply).mapValues { openFile(it.value) }
         return Release(reply.getLong("release"), model, null, artifacts)

@@ -7,7 +7,8 @@ import rookfl.secure.isSignatureValid
 
 internal fun getArtifacts(reply: JSONObject): Map<String, JSONObject> {
     val artifacts = reply.optJSONObject("artifacts") ?: return emptyMap()
-    return artifacts.keys().asSequence().sorted().associateWith(artifacts::getJSONObject)
+    val names = artifacts.keys().asSequence().map { "$it" }.sorted()
+    return names.associateWith(artifacts::getJSONObject)
 }
 
 internal fun listReleaseFiles(reply: JSONObject): List<JSONObject> =

@@ -25,7 +25,8 @@ private val FINAL_OUTCOMES = setOf(Outcome.JOB_FINISHED, Outcome.CANCELLED, Outc
 private fun printEvent(name: String, vararg fields: Pair<String, Any?>) =
     println(JSONObject(mapOf("event" to name, *fields).filterValues { it != null }))
 
-private fun getStrings(key: String) = settings.optJSONArray(key)?.map { "$it" }.orEmpty()
+private fun getStrings(key: String) =
+    settings.optJSONArray(key)?.run { List(length(), ::getString) }.orEmpty()
 
 private fun createHttpClient(): OkHttpClient {
     if (!settings.has("ca_file")) return OkHttpClient()
@@ -72,7 +73,7 @@ private fun fetchModels(client: DeviceClient) {
     if (kind == "latest") return printEvent(kind, "version" to client.fetchLatestModel().version)
     val release = if (kind == "stored") client.getStoredRelease() else client.fetchRelease()
     val file = release.model?.file?.path
-    val artifacts = release.artifacts.mapValues { it.value.file.path }.ifEmpty { null }
+    val artifacts = release.artifacts.mapValues { it.value.file.path }.ifEmpty { null }?.let(::JSONObject)
     val fields = arrayOf("file" to file, "artifacts" to artifacts, "error" to release.error?.code)
     printEvent(kind, "number" to release.number, *fields)
 }

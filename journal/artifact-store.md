@@ -1,0 +1,25 @@
+# The artifact store
+
+**Problem.** Every miss of every CDN edge reached an aggregator, and a release's downloads depended on the machines that train.
+
+The bucket holds exactly the [CDN's encrypted files](cdn.md), under their paths. So clients did not change, no token or plaintext reaches it, and the bucket may be public.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who uploads | Aggregators. The release command asks one per store, and commits after its read-back. | Coordinators, which would need `cluster.key`, and could then link devices across rounds |
+| Does a round wait | No. At most 16 uploads run, each in a daemon thread, and the CDN's second origin is the aggregators. | Naming a difference only once it is stored: a slow store would then lengthen every round |
+| Does a withdrawal wait | No. Its files were stored with their release. | |
+| The current release | Stays a linearizable read at an aggregator or selector | A pointer in the bucket, which a CDN would serve stale |
+| Expiry | One aggregator lists the prefix every 5 s. It deletes only names that this cluster's key authenticates. | A lifecycle rule, whose unit is a day, and which cannot see a withdrawal |
+| Status | Each aggregator writes and reads 32 bytes every 5 s, and puts any failure in its heartbeat | Only the errors of uploads: an idle cluster would learn of an outage at its next release |
+
+The same listing repairs: a release's object that is absent, or whose size or time has changed, is read and if necessary written again. That also fills a store that is configured later.
+
+obstore retries for 30 s, so an outage first shows as a probe that exceeds 3 s. A release command gives up after 5 s, and the client repeats it, while the upload continues.
+
+With a stalled store, `store.conf` costs the first request for each file 1 s. Nothing has run against AWS or a commercial CDN.
+
+## A slow CDN
+
+A client could not tell a trickling CDN from a slow link, and stayed. It now leaves a body that delivers under 96 KiB in 3 s, which is a quarter of the slowest simulated link.
+A mistake costs little, because an aggregator continues at the same offset. A rule on the remaining time would have sent every slow phone's 8 MB to the aggregators. A CDN just above that rate is still kept.

@@ -1,0 +1,139 @@
+"""An `[artifact_store]` on SeaweedFS behind nginx, and the guide in docs/artifacts.md."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+
+from rookfl.client import HttpTransport, OperatorClient, RetryableError, decode_quantized
+from rookfl.cluster.local import LocalCluster
+from rookfl.protocol.cdn import create_file_cipher
+from rookfl.storage.objects import ObjectStore
+from rookfl.tensors import compute_digest, decode_tensors
+from testkit.cdn import run_cdn
+from testkit.compilation import compile_nodes
+from testkit.guides import run_guide
+from testkit.jobs import Device, Job, create_config
+from testkit.object_store import S3Proxy
+from testkit.operations import run_command
+from testkit.waiting import wait_until
+from tests.integration.aggregator.invitations import invite_cohort, open_round
+from tests.integration.aggregator.test_cdn import RecordingTransport, draw_values
+from tests.programs import build_kotlin_client
+
+ROOT_DIRECTORY = Path(__file__).parents[3]
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory, s3_server):
+    """Yields the cluster, its proxy to the store, and a client that bypasses the proxy."""
+    compile_nodes()
+    options = {"coordinator_count": 1, "aggregator_count": 2, "use_tls": True}
+    cluster = LocalCluster.create(tmp_path_factory.mktemp("cluster"), **options)
+    url = f"s3://{s3_server.bucket}/artifacts"
+    with S3Proxy(s3_server.address) as proxy, pytest.MonkeyPatch.context() as monkeypatch:
+        s3_server.set_environment(monkeypatch)
+        store = ObjectStore(url)
+        s3_server._replace(address=proxy.address).set_environment(monkeypatch)
+        with run_cdn(cluster, store_url=url), cluster:
+            yield cluster, proxy, store
+            # The nodes must exit while their requests are stalled.
+            proxy.select_fault = lambda method, path: "stall"
+
+
+@pytest.fixture
+async def job(deployment):
+    cluster, proxy, _ = deployment
+    async with HttpTransport(cluster.ca_file) as transport:
+        job = Job(cluster, RecordingTransport(transport))
+        config = create_config(4, 4, download_encoding="int8", close_tail_fraction=0.2)
+        await job.create(config, draw_values(1))
+        yield job
+    proxy.select_fault = lambda method, path: None
+
+
+def get_key(file):
+    return file.cdn.url.split("/", 3)[3]
+
+
+def has_file(store, file):
+    stored = store.read_object(get_key(file))
+    cipher = create_file_cipher(bytes.fromhex(file.cdn.key))
+    return stored is not None and compute_digest(cipher.update(stored.content)) == file.digest
+
+
+async def run_round(job):
+    """Publish a version, and return the difference that the next cohort downloads."""
+    await open_round(job, await invite_cohort(job, "first"))
+    second = await invite_cohort(job, "second")
+    await job.report_updates(*[(draw_values(0.1), 1)] * 4)
+    await open_round(job, second)
+    file = second[0].assignment.download
+    assert compute_digest(await second[0].client.download_model(file)) == file.digest
+    return file.difference
+
+
+async def test_store_has_a_release_at_its_announcement_and_the_files_of_rounds(job, deployment):
+    store = deployment[2]
+    await job.operator.release_version(job.job_id, 0, skip_gate=True, artifacts={"a": b"words"})
+    client = Device(job, "phone").client
+    reply = await client.get_release()
+    file = reply.artifacts["a"]
+    assert has_file(store, reply.model) and has_file(store, file)
+    difference = await run_round(job)
+    await wait_until(lambda: has_file(store, difference))
+    assert set(job.transport.list_downloads()) == {("cdn", False)}
+
+    # The CDN caches the wrong bytes, unless the repair precedes its request.
+    store.write_object(get_key(file), b"wrong")
+    assert await client.download_model(file) == b"words"
+    store.delete_objects([get_key(reply.model)])
+    await wait_until(lambda: has_file(store, file) and has_file(store, reply.model))
+
+
+@pytest.mark.parametrize("fault", ["wrong_bytes", "unavailable", "stall"])
+async def test_failing_store_is_named_and_delays_only_new_releases(job, deployment, fault):
+    cluster, proxy, store = deployment
+    await job.operator.release_version(job.job_id, 0, skip_gate=True)
+    proxy.select_fault = lambda method, path: fault
+    arguments = cluster.operator_urls, cluster.operator_token, job.transport
+    operator = OperatorClient(*arguments, retry_timeout_seconds=0)
+    release = operator.release_version(job.job_id, 0, skip_gate=True, artifacts={"a": b"words"})
+    error, difference = await asyncio.gather(release, run_round(job), return_exceptions=True)
+    assert difference.base_digest
+    assert isinstance(error, RetryableError) and f"object store {store.url}" in str(error)
+    assert (await Device(job, "phone").client.get_release()).release == 1
+    assert store.url in await run_command(job, "job", "status", job.job_id)
+    problems = (await operator.get_cluster()).artifact_store_problems
+    assert problems.keys() == set(cluster.aggregator_names)
+    assert (await operator.withdraw_release(job.job_id, 1)).releases[-1].model is None
+
+
+def test_guide_gives_each_client_its_language_from_the_store(
+    tmp_path, s3_url, s3_proxy, monkeypatch
+):
+    directory = shutil.copytree(ROOT_DIRECTORY / "examples", tmp_path / "examples") / "languages"
+    java, *_, class_path = build_kotlin_client()
+    monkeypatch.setenv("PATH", str(Path(java).parent), prepend=":")
+    monkeypatch.setenv("CLASSPATH", class_path)
+    monkeypatch.setenv("STORE_URL", s3_url)
+    # The CDN's second origin never starts, so it serves only what the store has.
+    origin = LocalCluster.create(tmp_path / "origin", coordinator_count=1, aggregator_count=2)
+    with run_cdn(origin, store_url=s3_url) as cdn:
+        monkeypatch.setenv("CDN_URL", cdn.url)
+        result = run_guide(ROOT_DIRECTORY / "docs/artifacts.md", directory)
+    assert len([path for path in cdn.cache_directory.iterdir() if path.is_file()]) == 9
+
+    graph = (ROOT_DIRECTORY / "examples/litert/lstm.tflite").read_bytes()
+    for locale in ("en-US", "de-AT", "fr-CA"):
+        assert f"{locale}: release 1 of job {locale[:2]}" in result.stdout
+        model = decode_tensors((directory / f"{locale[:2]}.safetensors").read_bytes())
+        for output_directory in (directory / f"python-{locale}", directory / f"kotlin-{locale}"):
+            assert (output_directory / "android").read_bytes() == graph
+            words = (directory / f"{locale[:2]}.txt").read_bytes()
+            assert (output_directory / "vocabulary").read_bytes() == words
+            copy = decode_quantized((output_directory / "int8").read_bytes())
+            for name, values in model.items():
+                assert abs(copy[name] - values).max() <= abs(values).max() / 100
+    assert len({path.read_bytes() for path in directory.glob("*-*/int8")}) == 3
