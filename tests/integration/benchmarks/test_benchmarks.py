@@ -180,3 +180,14 @@ def test_p_value_matches_the_chi_squared_table():
     assert compute_p_value([100, 100, 100]) == 1
     # The statistic is (10^2 + 10^2 + 20^2) / 100 = 6, and the 5% critical value is 5.99.
     assert compute_p_value([90, 90, 120]) == pytest.approx(0.05, abs=0.001)
+
+
+def test_release_wave_checks_every_read(run_benchmark):
+    sizes = "--reads-per-second 100 --wave-seconds 2 --rounds 1 --preset small --selector-count 0"
+    counts = "--aggregator-count 2 --process-count 1 --reader-count 1"
+    job = "--job 'cohort_size = 20\nquorum = 5\ncheck_in_period_seconds = 0'"
+    scenario = "--scenario 'available_count = 60\nramp_up_seconds = 1\ntime_scale = 10'"
+    _, summary = run_benchmark("release_wave", f"{sizes} {counts} {job} {scenario}")
+
+    assert (summary["read_count"], summary["failed_read_count"]) == (200, 0)
+    assert summary["downloaded_bytes"] > 0 < summary["round_ratio"]
