@@ -13,7 +13,7 @@
 
 [releases](releases.md) had rejected version 0, because unlisted blobs there are deleted. My first idea, to register an upload in the record beforehand, does not help: a scrub holds one job record for hours,
 so every coordinator could delete a new release's file. Now only the scrub deletes such a blob, after a linearizable read, and only if it was last written over an hour before that read.
-The release command writes each file again, and commits within half an hour. That second write is the price of an upload that changes no record.
+The release command renews each file's time, and commits within half an hour.
 
 A withdrawal used to withdraw every release with the same weights. A wrong word list would then have cost the model too, so a release's identity now includes its artifacts.
 

@@ -28,7 +28,7 @@ from rookfl.node.config import PLUGIN_TIMEOUT_SECONDS
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.downloads import GetBlob, GetModelPart
-from rookfl.node.peers.lifecycle import AwaitCatchUp, PutBlob
+from rookfl.node.peers.lifecycle import AwaitCatchUp, PutBlob, RenewBlob
 from rookfl.node.peers.tasks import RelayCheckpoint, StoreVersion
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.node.reachability import monitor_resignation
@@ -95,7 +95,7 @@ class Coordinator:
             await self.view.run()
 
     async def handle_peer_request(self, request: PeerRequest) -> bytes:
-        is_write = isinstance(request, StoreVersion | PutBlob)
+        is_write = isinstance(request, StoreVersion | PutBlob | RenewBlob)
         if is_write and (reason := self.view.status.find_exclusion()):
             raise UnavailableError(reason)
         match request:
@@ -108,6 +108,8 @@ class Coordinator:
             case PutBlob():
                 await self.replicator.write_local_blob(request.blob_id, request.content)
                 return self.view.node.instance.encode()
+            case RenewBlob():
+                return b"1" if await self.replicator.renew_local_blob(request.blob_id) else b""
             case RelayCheckpoint():
                 node = self.view.snapshot.live_nodes.get(request.instance)
                 if node is None or node.role != "aggregator":

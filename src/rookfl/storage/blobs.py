@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import logging
+import os
 import secrets
 import shutil
 import zlib
@@ -61,6 +62,15 @@ class BlobStore:
             sync_directory(directory)
         if other_path.exists() and _read_file(other_path, blob_id.digest) is None:
             other_path.unlink(missing_ok=True)
+
+    def renew_blob(self, blob_id: BlobId) -> bool:
+        """Set the blob's modification time, and return whether it exists."""
+        path = self._get_path(blob_id, blob_id.generation)
+        for candidate in (path, path.with_suffix(COMPRESSED_SUFFIX)):
+            with contextlib.suppress(OSError):
+                os.utime(candidate)
+                return True
+        return False
 
     def read_blob(self, blob_id: BlobId) -> bytes | None:
         """Return None if the blob is missing, unreadable or corrupt."""

@@ -220,9 +220,10 @@ class OperatorRoutes:
         operator.check_artifact_size("the artifact", len(content))
         job = await self._read_job(request)
         check_upgraded(self._view.snapshot)
-        if await asyncio.to_thread(compute_digest, content) != request.match_info["digest"]:
+        digest = request.match_info["digest"]
+        if await asyncio.to_thread(compute_digest, content) != digest:
             raise RefusalError(ErrorCode.INVALID_REQUEST, "the body does not have this digest")
-        file = await store_artifact(self._coordinator.replicator, job, content)
+        file = await store_artifact(self._coordinator.replicator, job, digest, content)
         return create_json_response(file)
 
     async def _post_release(self, request: web.Request) -> web.Response:

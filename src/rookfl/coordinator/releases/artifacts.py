@@ -30,19 +30,21 @@ _STORE_RETRY_SECONDS = 0.2
 _MAX_UPLOADER_COUNT = 2
 
 
-async def store_artifact(replicator: BlobReplicator, job: Job, content: bytes) -> ModelFile:
+async def store_artifact(
+    replicator: BlobReplicator, job: Job, digest: str, content: bytes, *, is_renewal: bool = False
+) -> ModelFile:
     """The caller must name the file in the job's record well within its lifetime."""
-    digest = await asyncio.to_thread(compute_digest, content)
     record = await replicator.versions.read_version(job, ARTIFACT_VERSION)
     if digest in record.digests and digest not in job.get_retained_digests(record):
         message = f"the artifact equals a pruned file of version {ARTIFACT_VERSION}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message)
-    await replicator.store_on_live(job.create_blob_id(ARTIFACT_VERSION, digest), content)
+    blob_id = job.create_blob_id(ARTIFACT_VERSION, digest)
+    await replicator.store_on_live(blob_id, content, is_renewal=is_renewal)
     return ModelFile(digest, len(content))
 
 
 async def renew_artifact(replicator: BlobReplicator, job: Job, name: str, digest: str) -> ModelFile:
-    """Store an upload again, because its lifetime may be about to end."""
+    """Restart an upload's lifetime, and store it on each live coordinator that lacks it."""
     blob_id = job.create_blob_id(ARTIFACT_VERSION, digest)
     record = await replicator.versions.read_version(job, ARTIFACT_VERSION)
     try:
@@ -55,7 +57,7 @@ async def renew_artifact(replicator: BlobReplicator, job: Job, name: str, digest
     if content is None or digest in {*record.digests} - {record.model_digest}:
         message = f"artifact {name!r} was not uploaded in the last {UPLOAD_LIFETIME_SECONDS:g} s"
         raise RefusalError(ErrorCode.NOT_FOUND, message)
-    return await store_artifact(replicator, job, content)
+    return await store_artifact(replicator, job, digest, content, is_renewal=True)
 
 
 async def store_quantized_copy(
@@ -70,8 +72,9 @@ async def store_quantized_copy(
     model = await replicator.read_blob(source.create_blob_id(record.version, record.model_digest))
     if config.control_variates:
         model = await asyncio.to_thread(remove_controls, model)
-    content = await asyncio.to_thread(encode_model_copy, config, model)
-    return await store_artifact(replicator, job, content or model)
+    content = await asyncio.to_thread(encode_model_copy, config, model) or model
+    digest = await asyncio.to_thread(compute_digest, content)
+    return await store_artifact(replicator, job, digest, content)
 
 
 async def wait_for_stores(

@@ -16,7 +16,7 @@ from rookfl.core.versions.forecast import estimate_version_sizes
 from rookfl.core.versions.publication import Publication
 from rookfl.node.peers.downloads import GetBlob
 from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
-from rookfl.node.peers.lifecycle import PutBlob
+from rookfl.node.peers.lifecycle import PutBlob, RenewBlob
 from rookfl.node.peers.tasks import StoredVersion, StoreVersion
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
@@ -73,6 +73,9 @@ class BlobReplicator:
             await asyncio.to_thread(self._store.write_blob, blob_id, content)
         except OSError as error:
             raise BlobWriteError(f"{self._view.node.name} cannot store a blob: {error}") from error
+
+    async def renew_local_blob(self, blob_id: BlobId) -> bool:
+        return await asyncio.to_thread(self._store.renew_blob, blob_id)
 
     async def read_local_blob(self, blob_id: BlobId) -> bytes | None:
         return await asyncio.to_thread(self._store.read_blob, blob_id)
@@ -141,15 +144,26 @@ class BlobReplicator:
         names = list(self._coordinator_urls)
         await call_all(lambda name: self._put_blob(name, blob_id, content), names)
 
-    async def store_on_live(self, blob_id: BlobId, content: bytes) -> None:
-        """Store the blob on every running coordinator with space. They must be a majority."""
+    async def store_on_live(
+        self, blob_id: BlobId, content: bytes, *, is_renewal: bool = False
+    ) -> None:
+        """Store the blob on every running coordinator with space. They must be a majority.
+
+        With `is_renewal`, one that has the blob only updates its modification time.
+        """
+
+        async def store_on(name: str) -> None:
+            url = self._coordinator_urls.get(name)
+            if not (is_renewal and url and await self._transport.call(url, RenewBlob(blob_id))):
+                await self._put_blob(name, blob_id, content)
+
         live_names = {node.name for node in self._view.snapshot.live_nodes.values()}
         available = self._view.snapshot.get_available_disk_bytes()
         live_names -= {name for name, size in available.items() if size < len(content)}
         names = [name for name in self._coordinator_urls if name in live_names]
         if 2 * len(names) <= self.count_coordinators():
             raise UnavailableError(f"the running coordinators with space, {names}, are no majority")
-        await call_all(lambda name: self._put_blob(name, blob_id, content), names)
+        await call_all(store_on, names)
 
     def request_derivations(self, job: Job, request: StoreVersion) -> Confirmations:
         """Ask a majority of the coordinators to derive the version. The caller cancels the tasks.

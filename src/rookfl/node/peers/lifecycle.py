@@ -11,6 +11,12 @@ class PutBlob(ContentRequest, frozen=True):
     content: memoryview
 
 
+class RenewBlob(PeerRequest, frozen=True):
+    """To a coordinator: treat the blob as written now. The reply is empty if it lacks the blob."""
+
+    blob_id: BlobId
+
+
 class AwaitCatchUp(PeerRequest, frozen=True):
     """To a coordinator. The reply is the ID of a job whose published blobs it lacks, or empty."""
 

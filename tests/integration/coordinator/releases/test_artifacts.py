@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
@@ -79,6 +80,16 @@ async def test_artifacts_are_staged_withdrawn_repaired_and_deleted(create_job, t
     node_count = len(job.cluster.coordinator_names)
     expected = {OLD_WORDS: node_count, NEW_WORDS: 0, b"pending": node_count}
     await wait_until(lambda: {c: len(list_artifact_files(job, c)) for c in expected} == expected)
+
+    first, *others = list_artifact_files(job, b"pending")
+    first.unlink()
+    for path in others:
+        os.utime(path, (0, start_time := time.time() - 3000))
+    body = {"version": 0, "skip_gate": True, "artifacts": {"a": compute_digest(b"pending")}}
+    arguments = upload_url.replace("artifacts/", "releases"), job.cluster.operator_token, None
+    reply = await send_request(job.transport, "POST", *arguments, json.dumps(body).encode())
+    assert reply.status == 200
+    assert all(path.stat().st_mtime > start_time + 1 for path in (first, *others))
 
 
 async def test_invalid_artifacts_are_refused(create_job, tmp_path):
