@@ -25,9 +25,6 @@ private val FINAL_OUTCOMES = setOf(Outcome.JOB_FINISHED, Outcome.CANCELLED, Outc
 private fun printEvent(name: String, vararg fields: Pair<String, Any?>) =
     println(JSONObject(mapOf("event" to name, *fields).filterValues { it != null }))
 
-private fun getStrings(key: String) =
-    settings.optJSONArray(key)?.run { List(length(), ::getString) }.orEmpty()
-
 private fun createHttpClient(): OkHttpClient {
     if (!settings.has("ca_file")) return OkHttpClient()
     val store = KeyStore.getInstance(KeyStore.getDefaultType()).apply { load(null) }
@@ -102,8 +99,8 @@ private fun runDevice(arguments: List<String>, token: String, index: Int, http: 
             otherJobIds = System.getenv("ROOKFL_OTHER_JOB_IDS")?.split(",").orEmpty(),
             secureDevice = createSecureDevice(directory, index),
             queries = settings.getStringSet("queries").associateWith { ValueSource(::getValues) },
-            releaseArtifacts = getStrings("artifacts").toSet(),
-            releaseKeys = getStrings("release_keys"),
+            releaseArtifacts = settings.getStringSet("artifacts"),
+            releaseKeys = settings.getStringSet("release_keys").toList(),
         )
     val provider = TokenProvider { if (it) token else settings.optString("first_token", token) }
     val client = DeviceClient(arguments.drop(1), arguments[0], provider, directory, options, http)
