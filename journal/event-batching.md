@@ -25,6 +25,20 @@ that send one request after another, such as a test or a proxy's first connectio
 
 The cost is 5 ms on average for each step of a request, beside a phone's round trip of 80 ms. `Server-Timing` includes it.
 
+### Selectors
+
+No round waits for a first contact, so a selector without a transfer polls every 50 ms, from 16 sockets on. Four selectors of one cluster each answered 200 new phones a second
+for 40 s on a busy machine, in one run:
+
+| Selector | CPU-seconds |
+|---|---|
+| As an aggregator | 11.3 |
+| All handshakes on the loop | 11.4 |
+| **That, and a poll every 50 ms** | 9.0 |
+| Every 100 ms | 8.8 |
+
+The handshakes stay on the loop because a batch would otherwise exceed its share, and go to the threads. A selector therefore uses one core.
+
 ## What else a first contact costs
 
 `perf` on two aggregators that answered 350 first contacts a second each: interpreter 39%, OpenSSL 30%, kernel 17%, libc 9%. No

@@ -58,7 +58,7 @@ class Acceptor:
             watch_tls_files(tls, self, lambda acceptor: acceptor._load_certificate(tls))
         self._scheduler = scheduler
         self._add_stream = add_stream
-        self._handshakes = HandshakeQueue()
+        self._handshakes = HandshakeQueue(serves_first_contacts)
         self._table = table
         self._priority_addresses = table.priority_addresses
         # Accepted and never served, each with the time at which it is closed.

@@ -33,13 +33,15 @@ class HandshakeQueue:
     no handshake.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, serves_first_contacts: bool = False) -> None:
+        # A loop that serves only first contacts has no other work to protect.
+        self._inline_share = 1.0 if serves_first_contacts else _INLINE_SHARE
         # The time since which connections have been waiting without a break.
         self.backlogged_at: float | None = None
         # Indexed by whether the connection has priority.
         self._waiters: tuple[_Waiters, _Waiters] = OrderedDict(), OrderedDict()
         self._running_count = 0
-        # It grows by `_INLINE_SHARE` of the time since `_credited_at`.
+        # It grows by `_inline_share` of the time since `_credited_at`.
         self._credit_seconds, self._credited_at = 0.0, 0.0
         self._loop = asyncio.get_running_loop()
         # On Linux, niceness belongs to the calling thread.
@@ -73,7 +75,7 @@ class HandshakeQueue:
             self._release_slot()
 
     def _refill_credit(self, now: float) -> float:
-        credit_seconds = self._credit_seconds + _INLINE_SHARE * (now - self._credited_at)
+        credit_seconds = self._credit_seconds + self._inline_share * (now - self._credited_at)
         self._credit_seconds, self._credited_at = min(credit_seconds, MAX_INLINE_SECONDS), now
         return self._credit_seconds
 

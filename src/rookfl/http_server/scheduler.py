@@ -27,6 +27,9 @@ _MAX_IDLE_ITERATION_COUNT = 8
 POLL_INTERVAL_SECONDS = 0.01
 # With fewer sockets, the next event probably waits for the reply to this one.
 MIN_POLLED_SOCKET_COUNT = 128
+# No round waits for a first contact, and larger batches are cheaper (journal/event-batching.md).
+_FIRST_CONTACT_POLL_SECONDS = 0.05
+_MIN_FIRST_CONTACT_SOCKET_COUNT = 16
 # A change between polls and wake-ups costs as much as a few empty polls.
 _MAX_EMPTY_POLL_COUNT = 4
 
@@ -62,7 +65,8 @@ class ReadyQueue:
 class Scheduler:
     """`transfers` has the sockets that move a long body, and `requests` all others."""
 
-    def __init__(self) -> None:
+    def __init__(self, serves_first_contacts: bool = False) -> None:
+        self._serves_first_contacts = serves_first_contacts
         self.requests = ReadyQueue(16, _TRANSFER_WEIGHT)
         self.transfers = ReadyQueue(4, -1)
         # Positive if requests have had more than their share of the time.
@@ -94,7 +98,12 @@ class Scheduler:
 
     def _has_many_sockets(self) -> bool:
         count = len(self.requests.handlers) + len(self.transfers.handlers)
+        if self._has_only_first_contacts():
+            return count >= _MIN_FIRST_CONTACT_SOCKET_COUNT
         return count >= MIN_POLLED_SOCKET_COUNT
+
+    def _has_only_first_contacts(self) -> bool:
+        return self._serves_first_contacts and not self.transfers.handlers
 
     def _handle_readable_queue(self) -> None:
         if self._is_serving:
@@ -112,7 +121,8 @@ class Scheduler:
         if empty_count == _MAX_EMPTY_POLL_COUNT or not self._has_many_sockets():
             self._add_readers()
         else:
-            delay = POLL_INTERVAL_SECONDS
+            is_slow = self._has_only_first_contacts()
+            delay = _FIRST_CONTACT_POLL_SECONDS if is_slow else POLL_INTERVAL_SECONDS
             self._poll_handle = self._loop.call_later(delay, self._poll_queues, empty_count + 1)
 
     def _dispatch_events(self) -> bool:

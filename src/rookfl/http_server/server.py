@@ -65,7 +65,7 @@ async def serve_requests(
                 report_overload()
 
     async with contextlib.AsyncExitStack() as stack:
-        scheduler = stack.enter_context(contextlib.closing(Scheduler()))
+        scheduler = stack.enter_context(contextlib.closing(Scheduler(serves_first_contacts)))
         stack.push_async_callback(table.close)
         for listener, handler in handlers.items():
             serve = functools.partial(_serve_connection, handler=handler)

@@ -51,7 +51,7 @@ class Snapshot:
         default_factory=dict, init=False, compare=False
     )
 
-    @property
+    @cached_property
     def format_version(self) -> int:
         """The highest format that every registered node has. A dead node may return."""
         versions = (heartbeat.format_version for heartbeat in self.heartbeats.values())
