@@ -50,9 +50,14 @@ async def measure_contacts(cluster, rate, seconds, load_cores):
         )
         cpu_seconds = job.meter.get_cpu_seconds_by_role()["selector"] - start_seconds
         sampler.cancel()
-    outcomes = sum(results, Counter())
+    outcomes = sum((counts for counts, _ in results), Counter())
+    # A saturated load sends for longer.
+    seconds = max(seconds, *(sent_seconds for _, sent_seconds in results))
     return (
-        {"selector_count": len(cluster.selector_names), "offered_per_second": rate}
+        {
+            "selector_count": len(cluster.selector_names),
+            "offered_per_second": round(count / seconds),
+        }
         | {
             f"{name}_per_second": round(outcomes[name] / seconds)
             for name in ("answered", "refused", "timed_out")

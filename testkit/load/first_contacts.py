@@ -63,15 +63,18 @@ async def _send_check_in(network: Network, settings: LoadSettings, phone_index: 
 
 def send_first_contacts(
     settings: LoadSettings, phone_indices: range, start_time: float, seconds_per_phone: float
-) -> Counter[str]:
-    """Count the outcomes. Phone `i` starts at `start_time + i * seconds_per_phone`."""
+) -> tuple[Counter[str], float]:
+    """Return the outcomes, and the time until the last phone had started.
+
+    Phone `i` is due at `start_time + i * seconds_per_phone`.
+    """
     network, outcomes = Network(settings.ca_file), Counter[str]()
 
     async def run_phone(phone_index: int) -> None:
         outcome = await _send_check_in(network, settings, phone_index)
         outcomes[outcome] += 1
 
-    async def run_phones() -> None:
+    async def run_phones() -> float:
         collector = asyncio.create_task(manage_memory())
         async with asyncio.TaskGroup() as tasks:
             for count, phone_index in enumerate(phone_indices):
@@ -81,7 +84,9 @@ def send_first_contacts(
                 elif count % 32 == 0:
                     await asyncio.sleep(0)
                 tasks.create_task(run_phone(phone_index))
+            await asyncio.sleep(0)
+            seconds = time.monotonic() - start_time
         collector.cancel()
+        return seconds
 
-    uvloop.run(run_phones())
-    return outcomes
+    return outcomes, uvloop.run(run_phones())
