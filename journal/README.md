@@ -206,7 +206,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [few-heavy-writers-miss-one-version](bugs/few-heavy-writers-miss-one-version.md): With few heavy writers, a single version can be over 3 points behind
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
-- [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 
 ## Limits
 
@@ -463,6 +462,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [persistent-device-hangs-after-fork](bugs/persistent-device-hangs-after-fork.md): `PersistentDevice` hung after its training function had forked a worker
 - [plugin-publishes-nan-state](bugs/plugin-publishes-nan-state.md): A plugin's state was published although it held NaN
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's nodes read the TLS keys of their whole role
+- [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [pooled-groups-lose-their-reference](bugs/pooled-groups-lose-their-reference.md): Harm during the absence of pooled locales was missed, or was in the last good version
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies

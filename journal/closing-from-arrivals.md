@@ -66,7 +66,8 @@ A silent dropout and a slow device look alike, and a round that is abandoned whi
 - A member that is still prefetching at the opening keeps [its prefetch's lease](#departures). At first it had none, so a round whose quorum needed 40 s prefetches was abandoned after 3 budgets.
   Such members never get a ticket, so no late report would have taught later rounds to wait.
 - A round is closed, and so abandoned, once its updates and leases together are below the quorum. A few stragglers therefore cannot hold a hopeless round.
-- It waits at least 3 times its planned close, and 3 times the age at which any recent round had its quorum, late reports included.
+- It waits at least 3 times its planned close, and 3 times the age at which the last round had its quorum, late reports included. Earlier rounds count 1.25 times.
+  At first all counted 3 times: in a saturated storm one round had its quorum after 34 s, and the round that the departure made hopeless then waited 102 s.
 - Only a device that declares `renews_lease` can lose its lease. At first every device with a plan could, but an app of d4def0b sends no status request: one that worked for 55 s of a deadline of 60 s lost its round at 14 s.
   A fleet of such apps waits for the deadline as before. Simulated phones declare it and send no status request, so they cannot show that a late one is counted.
 - After a failover the leases are incomplete, and the round waits for its deadline as before.

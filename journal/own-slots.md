@@ -51,7 +51,7 @@ through. The choices were run in `experiments.pace_steering`, one seed each:
 | **That, only for an increase below 1.5 times** | 4,695 | 1.23 | Not recorded |
 
 Waking with the replayed device costs 15% more connections while new phones arrive, which is when the servers are shortest of CPU. So it is kept only for
-small increases, and polling still gains for some minutes after a new job's fleet has arrived.
+small increases. Polling then gained for some minutes after a new job's fleet had arrived, until [that needed no decrease](#only-the-candidates-that-the-job-needs).
 
 Two other gaps remain. A phone whose stored period is longer than today's waits for a slot of that period once, unless a CDN corrects it. And a decrease reaches phones that
 read the CDN sooner than older apps.
@@ -92,6 +92,37 @@ The host was quieter for the later runs, and other changes landed between them.
 | With stored slots | 12.3 → 7.7 | 1 → 0 | Not recorded → 3.9% |
 
 The period still needs 25 to 30 s to pass 10 s, and the 14 rounds took 7.6 and 4.0 connections per invitation.
+
+### Only the candidates that the job needs
+
+The model lacked the fleet sample, uneven rounds, the selectors' redirects and the simulator's late replacements. With them it showed what the cluster had:
+1.6 to 2.5 candidates per invitation throughout the arrival, and then a fall of the period from 850 to 135 s.
+
+**The floor** while F new phones arrive each second is F + D connections, where D is the demand: every new phone asks once, and every candidate
+connects to an aggregator, after a redirect or at its slot. That is 2,667 + 1,360 a second, or 3.7 per invitation with rounds of 5.5 s. No steering reaches 1.5 with new phones.
+
+| Change | Cause | Effect in the model |
+|---|---|---|
+| The demand uses the median of 7 rounds | It held the peak of the shortest of 3, so rounds that vary by 12% made the margin 1.6 | With the next row: 1.3 to 1.5 candidates per invitation instead of 1.6 to 1.8 |
+| The lifetime is the age that leaves exactly the demand, from an excess of 10% | Halving began at 50% | Not measured alone |
+| A sample that follows an excess needs no further half cohort | Each doubling took 2.5 s, and five are needed | The period passes 10 s after 8 s instead of 13 s |
+| Above 600 s, only punctual slots raise the period quickly | A period of 850 to 1,000 s relied on arrivals, and their end left a shortage | With the next row: it stays near 620 s instead of falling to 120 to 260 s (4 seeds of `fairness`) |
+| The slot at which a device learns of a decrease counts for the earlier period | It counted for the new one, so each decrease made the fleet look smaller | Not measured alone |
+
+| `fairness` with uneven rounds, 4 seeds | Before | After |
+|---|---|---|
+| Candidates per invitation, 0 to 300 s | 1.84 to 2.14 | 1.47 to 1.50 |
+| Connections per invitation, with redirects: 0 to 300 s; 600 to 900 s | 5.0 to 5.5; 2.6 to 3.0 | 4.6 to 4.8; 2.0 |
+| Polling phones' ratio, 300 to 600 s | 1.16, 1.20, 1.12, 0.87 | 0.90, 0.94, 0.93, 0.99 |
+| That of phones that are 30 s late: 0 to 300 s; 300 to 600 s | 0.90 to 0.94; 0.78 to 0.96 | **0.85 to 0.91;** 0.96 to 0.98 |
+
+The last row is the cost: a short lifetime excludes late phones for longer during an arrival.
+
+Wrong guess: a period that only follows the phones that are present, with growth of 1 s per second, and a lifetime that trims the rest. It needed no decrease either, but had
+5,400 connections a second instead of 4,600 from 120 to 300 s, and late phones got 0.6. Each increase cancels the slots of sleepers, which wake for nothing, so a period should rise early and then stay.
+
+What remains: a decrease has no effect for half of the new period, because a device that wakes at a slot has its next one a whole step later. The controller therefore overshoots in a real shortage.
+The simulator causes one about 10 minutes after its start, when its invited phones are not yet replaced. Rounds keep their pace, but connections rise to 3.4 per invitation for some minutes.
 
 ## Calling phones back
 

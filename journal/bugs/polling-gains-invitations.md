@@ -1,9 +1,12 @@
 # A device that polls gets more invitations in a steered job
 
-Status: open
+Status: fixed
 
 [Replaying what a sleeping device knows](../own-slots.md#what-a-device-is-entitled-to) removed the steady gain: the ratios of the table below are now 1.05 and 1.00.
-What remains is 1.23 in the 10 minutes after a new job's fleet has arrived, which `python -m experiments.pace_steering` shows in its `fairness` scenario. The rest describes d4def0b.
+A gain of 1.23 remained in the 10 minutes after a new job's fleet had arrived, because the period overshot and fell. [It no longer does](../own-slots.md#only-the-candidates-that-the-job-needs): 0.90 to 0.99 on four seeds.
+
+A polling device never has more slots than one that has always slept as told. A device that arrives during a large increase can have fewer than both, for one period.
+In the model, one seed each, polling devices got at most 0.99 after half of the fleet had left, and 1.08 after a storm and its departure. The rest describes d4def0b.
 
 `python -m benchmarks.fairness --load-process-count 2 --duration-seconds 60` found it: eager phones got 1.2 times the invitations of others. One
 cause is that a device which polls learns of a shorter period at once, and gets up to 1.3 times the slots of one that sleeps.
@@ -27,4 +30,4 @@ Both fixes were also tried on the virtual clock, with 120 obedient and 60 pollin
 
 Neither removes the gain, so neither is kept. Slots that expire at once were not tried: they would exclude the phones whose scheduler wakes them late.
 
-The tests of the fixed part are `test_polling_gains_no_invitations` and `tests/unit/client/test_slots.py`.
+The tests are `test_polling_gains_no_invitations`, `test_end_of_an_arrival_needs_no_decrease_that_polling_could_exploit` and `tests/unit/client/test_slots.py`.
