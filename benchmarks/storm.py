@@ -2,8 +2,8 @@
 
     python -m benchmarks.storm
 
-The job and the phones are those of `benchmarks.production`. A run takes about 10 minutes, half of them
-until the first fleet has arrived. The last line is JSON:
+The job and the phones are those of `benchmarks.production`. A run takes about 10 minutes,
+half of them until the first fleet has arrived. The last line is JSON:
 
 - `max_round_ratio`: the longest time between two versions from the storm's start to the departure,
   over the median time before the storm.
