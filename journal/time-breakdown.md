@@ -74,3 +74,9 @@ that took 0.8 s in the median, and up to 2.6 s.
 | 1.7 | The assignment and the download wait, at the burst of each opening. |
 
 The servers used 203 CPU-seconds per round on these machines, of which 63 were the selectors' and 16 etcd's. A wrong guess was that slow phones make the tail.
+
+## The second question
+
+The close, the checkpoints, the downloads and the optimizer have changed since. **Did the waits across regions go, and what is largest now?** Loopback has none of them.
+The same machines answer two questions that saturate one: whether a second fleet of 800,000 that arrives within 60 s delays the rounds, which needs five more simulator machines,
+and whether the 8 MB LSTM reaches its target, which needs about 300 CPU-seconds of training per round.
