@@ -14,7 +14,7 @@ from collections.abc import Mapping
 
 # From linux/if_tun.h. With these offloads and the virtio header, one read has up to 64 KiB.
 _TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
-_IFF_TUN, _IFF_NO_PI, _IFF_VNET_HDR = 0x0001, 0x1000, 0x4000
+_IFF_TUN, _IFF_MULTI_QUEUE, _IFF_NO_PI, _IFF_VNET_HDR = 0x0001, 0x0100, 0x1000, 0x4000
 _TUN_F_CSUM, _TUN_F_TSO4 = 1, 2
 _VIRTIO_HEADER_SIZE = 10
 # The source and the destination in the IPv4 header.
@@ -24,12 +24,13 @@ _READS_PER_TURN = 64
 
 
 def start_delay_line(device_name: str, delays: Mapping[tuple[str, str], float]) -> int:
-    """Create the device, and return the ID of a daemon process that returns each packet to it.
+    """Add a queue to the device, and return the ID of a daemon that returns each packet to it.
 
     `delays` has the seconds for each source and destination address. Other packets are dropped.
+    The kernel divides the connections among the queues.
     """
     descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-    flags = _IFF_TUN | _IFF_NO_PI | _IFF_VNET_HDR
+    flags = _IFF_TUN | _IFF_MULTI_QUEUE | _IFF_NO_PI | _IFF_VNET_HDR
     fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH22x", device_name.encode(), flags))
     fcntl.ioctl(descriptor, _TUNSETOFFLOAD, _TUN_F_CSUM | _TUN_F_TSO4)
     packed = {b"".join(map(socket.inet_aton, link)): value for link, value in delays.items()}

@@ -16,6 +16,8 @@ _DROP_GATEWAY = "10.0.0.254"
 _DROP_HARDWARE_ADDRESS = "02:00:00:00:00:fe"
 _DROP_TABLE = 100
 _DELAY_DEVICE, _DELAY_TABLE = "delay0", 101
+# One process moves about 150 MB/s, and beyond that would delay etcd's packets for seconds.
+_DELAY_QUEUE_COUNT = 8
 # Listeners use ports below the ephemeral range, so a rule on these ports drops requests only.
 _LISTENER_PORTS = "1-32767"
 
@@ -82,13 +84,11 @@ class Network:
         for source, rules in commands.items():
             _run_ip_commands(*rules, namespace=source)
 
-    def add_delays(self, delays: Mapping[tuple[str, str], float]) -> int:
-        """Delay each (source, destination) link by its seconds, and return the delaying PID."""
+    def add_delays(self, delays: Mapping[tuple[str, str], float]) -> list[int]:
+        """Delay each (source, destination) link by its seconds, and return the delaying PIDs."""
         addresses = self.addresses
-        process_id = start_delay_line(
-            _DELAY_DEVICE,
-            {(addresses[a], addresses[b]): seconds for (a, b), seconds in delays.items()},
-        )
+        links = {(addresses[a], addresses[b]): seconds for (a, b), seconds in delays.items()}
+        process_ids = [start_delay_line(_DELAY_DEVICE, links) for _ in range(_DELAY_QUEUE_COUNT)]
         settings = {"ip_forward": 1, "conf/all/rp_filter": 0, f"conf/{_DELAY_DEVICE}/rp_filter": 0}
         for name, value in settings.items():
             Path("/proc/sys/net/ipv4", name).write_text(str(value))
@@ -102,7 +102,7 @@ class Network:
                 f"route add {addresses[b]} via {_CLIENT_ADDRESS}" for a, b in delays if a == name
             ]
             _run_ip_commands(*routes, namespace=name)
-        return process_id
+        return process_ids
 
     def set_connected(self, name: str, is_connected: bool) -> None:
         """A disconnected node's packets are lost without an error, also those of clients."""

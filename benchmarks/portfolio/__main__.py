@@ -72,7 +72,7 @@ def read_totals(meter, cluster, languages, simulations):
     """Return the time, the number of versions, and the CPU seconds by role."""
     process_ids = {
         "simulator": [i for item in simulations for i in item.get_process_ids()],
-        "delay_line": [cluster.delay_process_id],
+        "delay_line": cluster.delay_process_ids,
     }
     cpu_seconds = meter.get_cpu_seconds_by_role() | {
         role: sum(sum(psutil.Process(item).cpu_times()[:2]) for item in items)
@@ -91,7 +91,7 @@ async def measure_portfolio(
     cluster, references, languages, model, round_count, timeout_seconds, has_stored_state
 ):
     meter, version = ServerMeter(cluster), jobs.WARMUP_COUNT + round_count
-    load_meters = [LoadMeter(lambda: [cluster.delay_process_id])]
+    load_meters = [LoadMeter(lambda: cluster.delay_process_ids)]
     delay_sampler = asyncio.create_task(load_meters[0].sample_utilization())
     loss = {"region_loss_delay_seconds": None}
 

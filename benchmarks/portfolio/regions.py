@@ -29,7 +29,7 @@ class RegionalCluster(LocalCluster):
             for index in range(count)
         }
         self._network = network = Network(list(self.regions))
-        self.delay_process_id = network.add_delays(
+        self.delay_process_ids = network.add_delays(
             {
                 link: _ROUND_TRIP_SECONDS[pair] / 2
                 for link in itertools.permutations(self.regions, 2)

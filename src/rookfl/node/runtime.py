@@ -15,6 +15,7 @@ from aiohttp import web
 
 from rookfl.auth.key_rings import KeyRing, poll_key_rings
 from rookfl.auth.secret_files import CLUSTER_KEY_FILE, ROLE_SECRETS, Secret, load_key_ring
+from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.records.identifiers import Role
 from rookfl.core.rounds.nodes import Node, create_instance
 from rookfl.node.certificate_reload import PeerCertificate
@@ -25,6 +26,7 @@ from rookfl.node.health.saturation import report_saturation
 from rookfl.node.http import (
     create_json_response,
     create_token_middleware,
+    has_token,
     serve_routes,
 )
 from rookfl.node.key_holders.client import KeyHolderClient, open_key_holder_client
@@ -32,6 +34,7 @@ from rookfl.node.key_holders.isolation import report_isolation
 from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.decoding import receive_request
+from rookfl.node.peers.polls import POLL_PATH, serve_polls
 from rookfl.node.peers.transport import PEER_PATH, HttpPeerTransport, send_peer_request
 from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import NodeCredentials
@@ -161,6 +164,10 @@ class NodeRuntime:
             message = await receive_request(request.content, create_buffer(size))
             return web.Response(body=await handle_peer_request(message))
 
+        async def get_polls(request: web.Request) -> web.StreamResponse:
+            is_authorized = functools.partial(has_token, request, self.peer_token)
+            return await serve_polls(request, is_authorized, handle_peer_request)
+
         async def get_credentials(request: web.Request) -> web.Response:
             key_ids = {secret.value: ring.get_key_ids() for secret, ring in self.key_rings.items()}
             status = self.certificate.status if self.certificate else None
@@ -171,6 +178,7 @@ class NodeRuntime:
             self.config.peer_tls,
             [
                 web.post(PEER_PATH, post_peer_request),
+                web.get(POLL_PATH, get_polls),
                 web.get(_CREDENTIALS_PATH, get_credentials),
                 *create_probe_routes(),
                 *routes,
@@ -206,11 +214,17 @@ async def create_runtime(
         store = EtcdStore(etcd_session, config.etcd_endpoints, config.etcd_prefix, timeout_seconds)
         cleanup.callback(asyncio.create_task(store.choose_endpoints()).cancel)
         cleanup.callback(asyncio.create_task(poll_key_rings(key_rings.values())).cancel)
+        view = ClusterView(store, node, timeout_seconds)
         yield NodeRuntime(
             config,
             key_rings,
-            ClusterView(store, node, timeout_seconds),
-            HttpPeerTransport(session, peer_token, _PEER_TIMEOUT_FACTOR * timeout_seconds),
+            view,
+            HttpPeerTransport(
+                session,
+                peer_token,
+                _PEER_TIMEOUT_FACTOR * timeout_seconds,
+                lambda: view.snapshot.format_version >= FORMAT_VERSION,
+            ),
             store,
             session,
             certificate,

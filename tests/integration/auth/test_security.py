@@ -78,7 +78,12 @@ async def test_guessed_cdn_path_reveals_nothing(tls_cluster):
         ("coordinator-0", "listener", list_paths(operator, administration), {"operator.token"}),
         ("aggregator-0", "listener", PRIVATE_DEVICE_PATHS, {"device token"}),
         ("coordinator-0", "peer_listener", ["/v1/peer", "/peer/etcd/witness"], {"peer.token"}),
-        ("aggregator-0", "peer_listener", ["/v1/peer", "/peer/credentials"], {"peer.token"}),
+        (
+            "aggregator-0",
+            "peer_listener",
+            ["/v1/peer", "/v1/polls", "/peer/credentials"],
+            {"peer.token"},
+        ),
         ("coordinator-0", "listener", ["/metrics"], {"operator.token", "monitoring.token"}),
         ("aggregator-0", "listener", ["/metrics"], {"monitoring.token"}),
     ],

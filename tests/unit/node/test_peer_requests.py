@@ -112,8 +112,7 @@ async def test_small_request_times_out():
         await call_peer(ReadState(), delay_seconds=60, timeout_seconds=0.1)
 
 
-@pytest.mark.parametrize("has_etcd", [False, True], ids=["poll", "etcd"])
-async def test_cancelled_request_keeps_its_connection(has_etcd):
+async def test_cancelled_etcd_request_keeps_its_connection():
     connections, has_arrived, may_reply = [], asyncio.Event(), asyncio.Event()
 
     async def send_reply(http_request):
@@ -130,20 +129,14 @@ async def test_cancelled_request_keeps_its_connection(has_etcd):
         aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=1)) as session,
     ):
         url = str(server.make_url(""))
-
-        def send_request():
-            if has_etcd:
-                return EtcdStore(session, [url], "test/", 60).run_transaction(Transaction("key"))
-            transport = HttpPeerTransport(session, KeyRing("token"), 60)
-            return transport.call(url, GetCandidates("job", 1))
-
-        task = asyncio.create_task(send_request())
+        store = EtcdStore(session, [url], "test/", 60)
+        task = asyncio.create_task(store.run_transaction(Transaction("key")))
         await has_arrived.wait()
         task.cancel()
         await asyncio.wait([task])
         may_reply.set()
         with pytest.raises(UnavailableError):
-            await send_request()
+            await store.run_transaction(Transaction("key"))
     assert len(connections) > 1
     assert len(set(connections)) == 1
 

@@ -1,5 +1,6 @@
 """Which coordinator leads each job (journal/control-plane.md)."""
 
+import math
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
@@ -9,6 +10,8 @@ from rookfl.core.rounds.jobs import Job
 # A job with fewer recent rounds costs its leader too little to be worth a move.
 _MIN_RECENT_ROUND_COUNT = 3
 _RECENT_SECONDS = 120.0
+# With a model of this size, even the first rounds of many new jobs would saturate one leader.
+_LARGE_MODEL_SIZE = 4 * 2**20
 # This many devices cost a leader as much as the rest of a round.
 _DEVICES_PER_LOAD_UNIT = 3000
 # Until then a leader has gathered nothing about an open round that its successor would lack.
@@ -26,13 +29,15 @@ class LedJob(NamedTuple):
 def estimate_load(job: Job, now: float) -> float:
     times = [round_.phase_started_at for round_ in job.ended_rounds[-_MIN_RECENT_ROUND_COUNT:]]
     is_busy = len(times) == _MIN_RECENT_ROUND_COUNT and min(times) > now - _RECENT_SECONDS
+    if job.latest.model_size >= _LARGE_MODEL_SIZE:
+        is_busy = bool(job.live_rounds) or max(times, default=-math.inf) > now - _RECENT_SECONDS
     return (is_busy and job.is_running) * (1 + job.config.cohort_size / _DEVICES_PER_LOAD_UNIT)
 
 
 def is_movable(job: Job, now: float) -> bool:
     """Whether a change of the leader would delay no round. Any moment is safe."""
     if (active := job.active_round) is None:
-        return not (job.invited_rounds or estimate_load(job, now))
+        return not (job.ended_rounds and (job.invited_rounds or estimate_load(job, now)))
     return active.phase is Phase.OPEN and now < active.phase_started_at + _MAX_MOVABLE_AGE_SECONDS
 
 

@@ -1,4 +1,4 @@
-"""Requests between nodes. Each is one MessagePack POST, and each reply is bytes."""
+"""Requests between nodes. Each is one MessagePack POST or poll, and each reply is bytes."""
 
 from msgspec import Struct
 
@@ -12,4 +12,4 @@ class ContentRequest(PeerRequest, frozen=True):
 
 
 class PollRequest(PeerRequest, frozen=True):
-    """It is frequent and cheap, so it outlasts a cancelled caller and keeps its connection."""
+    """It is frequent, and its handler never waits, so all polls share a connection."""

@@ -1,7 +1,8 @@
 """Sends requests to peers over HTTP."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Protocol
 
@@ -10,10 +11,10 @@ import msgspec
 
 from rookfl.auth.key_rings import KeyRing
 from rookfl.node.peers import ContentRequest, PeerRequest, PollRequest
+from rookfl.node.peers.polls import PollChannel
 from rookfl.node.send_progress import MonitoredBody
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.messagepack import encode_parts
-from rookfl.system.tasks import run_to_completion
 
 PEER_PATH = "/v1/peer"
 # A connection moves one buffer per loop iteration. With aiohttp's default size, a checkpoint takes
@@ -29,20 +30,30 @@ class PeerTransport(Protocol):
 
 
 class HttpPeerTransport:
+    """`has_poll_channels` returns False while a node of format 5 is registered."""
+
     def __init__(
-        self, session: aiohttp.ClientSession, peer_token: KeyRing, timeout_seconds: float
+        self,
+        session: aiohttp.ClientSession,
+        peer_token: KeyRing,
+        timeout_seconds: float,
+        has_poll_channels: Callable[[], bool] = lambda: True,
     ) -> None:
+        self._has_poll_channels = has_poll_channels
+        self._channels = defaultdict[str, list[PollChannel]](list)
         self._session = session
         self._peer_token = peer_token
         self._timeout_seconds = timeout_seconds
 
     async def call(self, peer_url: str, request: PeerRequest) -> bytes:
+        if isinstance(request, PollRequest) and self._has_poll_channels():
+            return await self._get_channel(peer_url).call(msgspec.msgpack.encode(request))
         parts = _encode_request(request)
         size = sum(map(len, parts))
         timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
         # `sock_read` starts once the kernel has the body, which may leave slowly.
         has_content = isinstance(request, ContentRequest)
-        call = send_peer_request(
+        return await send_peer_request(
             self._session,
             self._peer_token,
             peer_url + PEER_PATH,
@@ -51,7 +62,15 @@ class HttpPeerTransport:
             head_timeout_seconds=None if has_content else timeout_seconds,
             stall_timeout_seconds=timeout_seconds if has_content else None,
         )
-        return await (run_to_completion(call) if isinstance(request, PollRequest) else call)
+
+    def _get_channel(self, peer_url: str) -> PollChannel:
+        token, channels = self._peer_token.get_active_key(), self._channels[peer_url]
+        channels[:] = [channel for channel in channels if not channel.close_if_failed()]
+        for channel in channels:
+            if channel.is_usable(token):
+                return channel
+        channels.append(PollChannel(self._session, peer_url, token, self._timeout_seconds))
+        return channels[-1]
 
 
 async def send_peer_request(

@@ -35,8 +35,9 @@ _PROBE_COUNT = 3
 _MIN_GAIN_SECONDS = 0.02
 _MAX_PROBE_INTERVAL_SECONDS = 60.0
 _ABSENT_KEY = "absent"
-# Values that a member has stored for longer are confirmed.
-_MAX_UNCONFIRMED_SECONDS = 1.0
+# Values that a member has stored for longer are confirmed. It exceeds a heartbeat's interval, two
+# slow transactions and a confirmation, or one late read would make every later one late.
+_MAX_UNCONFIRMED_SECONDS = 3.0
 # Its version counts the failed comparisons. Each member evaluates them on its own copy of the data,
 # so one that has skipped a write has a higher count than the others.
 _FAILURE_COUNT_KEY = "failed-comparisons"

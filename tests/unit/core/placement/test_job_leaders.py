@@ -5,7 +5,10 @@ from collections import Counter
 
 import pytest
 
-from rookfl.core.placement.job_leaders import LedJob, plan_moves
+from rookfl.core.config import JobConfig
+from rookfl.core.placement.job_leaders import LedJob, estimate_load, is_movable, plan_moves
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.rounds.transitions import create_job, invite_round
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -33,3 +36,13 @@ def test_moves_empty_the_other_coordinators_and_end_in_a_balance(seed):
 
 def test_only_job_stays_with_the_cluster_leader():
     assert plan_moves([LedJob("job", "a", 3.0, True)], "a", ["b", "c"], ()) == {}
+
+
+def test_job_with_a_large_model_moves_before_its_first_round():
+    for model_size, has_load in [(2**20, False), (8 * 2**20, True)]:
+        job = create_job(
+            "a", "", JobConfig(), VersionRecord(0, 0, "", "", model_size, None, None), 0
+        )
+        assert estimate_load(job, 1) == 0
+        job = invite_round(job, job.selecting_round, 6000, 1)
+        assert (bool(estimate_load(job, 2)), is_movable(job, 2)) == (has_load, True)
