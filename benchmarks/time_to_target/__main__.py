@@ -17,7 +17,6 @@ import typer
 from threadpoolctl import threadpool_limits
 
 from benchmarks.command_line import (
-    DEFAULT_LOAD_PROCESS_COUNT,
     DEFAULT_SELECTOR_COUNT,
     FULL_PARAMETER_COUNT,
     JobOption,
@@ -42,6 +41,8 @@ from testkit.stored_slots import estimate_period, read_stored_slots
 _SAMPLE_SECONDS = 0.5
 # A job of the default size is assigned this many.
 _DEFAULT_AGGREGATOR_COUNT = max(3, min(12, len(CORES) // 2))
+# Phones that train cost twice as much as the servers of the small preset.
+_DEFAULT_PROCESS_COUNT = max(2, 11 * len(CORES) // 16)
 
 
 async def sample_phone_bytes(simulation, start_unix_time, samples):
@@ -92,7 +93,7 @@ def run_benchmark(
     selector_count: Annotated[int, typer.Option(min=0)] = DEFAULT_SELECTOR_COUNT,
     # The clock starts with the job, so no real phone has its slots yet.
     has_stored_state: StoredStateOption = False,
-    process_count: Annotated[int, typer.Option(min=1)] = DEFAULT_LOAD_PROCESS_COUNT,
+    process_count: Annotated[int, typer.Option(min=1)] = _DEFAULT_PROCESS_COUNT,
     max_version: Annotated[int, typer.Option(min=1, help="Give up after this version.")] = 60,
     is_secure: Annotated[
         bool, typer.Option("--secure-aggregation", help="Mask every update, with four key holders.")

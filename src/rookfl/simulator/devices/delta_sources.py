@@ -1,5 +1,7 @@
 """The ways in which the phones of one process produce their updates."""
 
+import asyncio
+import time
 from abc import ABC, abstractmethod
 
 from rookfl.client.scoring import encode_scores
@@ -18,7 +20,11 @@ from rookfl.simulator.model import (
 )
 from rookfl.simulator.population import Phone, Population
 from rookfl.simulator.trainers import Trainer, import_function
-from rookfl.tensors import Tensors, get_schema
+from rookfl.tensors import Tensors, count_parameters, get_schema
+
+# Such a model trains in 3 ms. On a thread, the handovers of the GIL would take as long again
+# (journal/round-costs.md).
+_MAX_INLINE_PARAMETER_COUNT = 2**16
 
 
 class DeltaSource(ABC):
@@ -54,6 +60,7 @@ class TrainedDeltaSource(DeltaSource):
             function = import_function(scenario.training_function)
             self.follows_sgd_settings = scenario.follows_sgd_settings
         self._trainer, self._thread = Trainer(population, function), TrainingThread()
+        self._is_built_in = not (function or population.corpus)
 
     async def create_update(
         self, model: Tensors, assignment: Assignment, phone: Phone, seed: int, due_time: float
@@ -65,6 +72,10 @@ class TrainedDeltaSource(DeltaSource):
                 )
                 return create_update(result, model, assignment, seed + 1)
 
+        if self._is_built_in and count_parameters(get_schema(model)) <= _MAX_INLINE_PARAMETER_COUNT:
+            # The opening's downloads need the event loop first.
+            await asyncio.sleep((due_time - time.monotonic()) / 2)
+            return train_phone()
         return await self._thread.run_function(train_phone, due_time)
 
     async def create_scores(
