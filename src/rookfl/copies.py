@@ -53,12 +53,19 @@ class ModelStep:
             if roles[name] == "trained" and is_float_tensor(tensor) and tensor.size
         }
         self._is_initial = parent_content is None
-        self._deviations = {
-            name: _measure_matrix(self._model[name])
-            if self._is_initial
-            else _measure_steps(self._model[name].ravel(), values)
-            for name, values in self._parent.items()
-        }
+        self._deviations = {name: self._measure_deviations(name) for name in self._parent}
+
+    def _measure_deviations(self, name: str) -> Deviations:
+        """Return the unit of each block's grid. 0 selects the finest grid."""
+        tensor, parent = self._model[name], self._parent[name]
+        is_vector, values = tensor.size <= max(tensor.shape, default=1), tensor.ravel()
+        if self._is_initial:
+            # A vector may be a constant gain.
+            parent = values if is_vector else _create_zeros(values.size)
+        elif is_vector and not parent.any():
+            # The first step of a bias can be far larger than its later ones.
+            parent = values
+        return _measure_steps(values, parent)
 
     def encode_copy(self, grid: Grid) -> bytes | None:
         """Return an int8 file with the layout of the plain copy, or None if there is none."""
@@ -105,13 +112,6 @@ def compile_copy_kernels() -> None:
 def _create_zeros(count: int) -> FloatVector:
     """The result is read-only like a model's tensors, so the kernels need one signature."""
     return np.frombuffer(bytes(4 * count), np.float32)
-
-
-def _measure_matrix(tensor: NDArray[np.float32]) -> Deviations:
-    """Return each block's RMS, or zeros for a vector, which may be a constant gain."""
-    values = tensor.ravel()
-    is_matrix = tensor.size > max(tensor.shape, default=1)
-    return _measure_steps(values, _create_zeros(values.size) if is_matrix else values)
 
 
 def _round_values(values: NDArray[np.float32], max_spacing: float) -> NDArray[np.float32]:

@@ -56,6 +56,12 @@ def test_mean_of_the_variants_has_a_third_of_their_error():
     assert np.abs(copies[0]["bias"] - model["bias"]).max() < STEP / 4
 
 
+def test_first_step_of_a_zero_bias_does_not_widen_its_grid():
+    bias = np.random.default_rng(0).uniform(-2, 6, 2000).astype(np.float32)
+    for content in encode_variants(create_step({"bias": bias}, {"bias": 0 * bias}), 3.0):
+        assert np.abs(decode_quantized(content)["bias"] - bias).max() < 0.03
+
+
 @pytest.mark.parametrize("spacing", [1.0, 3.0])
 @pytest.mark.parametrize(("preview", "lag"), [(NEAR_PREVIEW, 1), (FAR_PREVIEW, 2)])
 def test_difference_from_a_preview_has_about_the_estimated_size(spacing, preview, lag):
