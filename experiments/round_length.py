@@ -17,7 +17,8 @@ from benchmarks.accuracy.cases import CASES, Case
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.real_text.tasks import TextTask
 from rookfl.core.config import JobConfig
-from rookfl.core.devices.work_plan import plan_full_work
+from rookfl.core.devices import work_plan
+from rookfl.core.records import budgets
 from rookfl.core.records.manifest import GroupStatistics
 from rookfl.core.rounds import budget
 from rookfl.core.weighting import completion, main_effects, measured_weights, weight_limit
@@ -61,7 +62,9 @@ class OracleJob(InProcessJob):
     def train_phones(self, base, training, invitations, round_id):
         phones = [phone for phone, _, _ in invitations]
         dialects = [phone.dialect for phone in phones]
-        steps = [plan_full_work(phone.example_count, training).step_count for phone in phones]
+        steps = [
+            work_plan.plan_full_work(phone.example_count, training).step_count for phone in phones
+        ]
         self._step_totals += np.bincount(dialects, steps, DIALECT_COUNT)
         weights = 1 / self._step_totals[dialects]
         counts = np.ceil(_ORACLE_SETTINGS["max_example_count"] * weights / weights.max())
@@ -99,11 +102,21 @@ def patch_delays(scale):
     return patch.object(timeline.VirtualPhone, "run_round", run_delayed_round)
 
 
+@contextlib.contextmanager
+def patch_planned_fraction(fraction):
+    with contextlib.ExitStack() as stack:
+        for module in work_plan, budgets, budget:
+            stack.enter_context(patch.object(module, "PLANNED_FRACTION", fraction))
+        yield
+
+
 ARMS = {
     "delay": patch_delays,
     "majority": lambda level: patch.object(budget, "_MAJORITY_COVERAGE", budget.Coverage(level)),
     "majority_ratio": lambda ratio: patch.object(budget, "get_majority_ratio", lambda _: ratio),
     "examples": lambda count: patch.object(budget, "_MAX_COVERED_EXAMPLE_COUNT", count),
+    "row_ratio": lambda ratio: patch.object(budget, "_MAX_ROW_FRACTION_RATIO", ratio),
+    "planned": patch_planned_fraction,
     "weight_limit": lambda limit: patch.object(weight_limit, "_MAX_SHORT_RELATIVE_WEIGHT", limit),
     "work_level": lambda level: patch.object(timeline, "get_work_level", lambda *_: level),
     "stratum_exponent": patch_stratum_weights,
