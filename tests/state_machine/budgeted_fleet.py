@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
+from dataclasses import replace
 from functools import partial
 
 from msgspec import structs
@@ -36,6 +37,10 @@ class PacedBody:
 
     def __init__(self, seconds, sent_fraction=1.0):
         self._seconds, self._sent_fraction, self._offset = seconds, sent_fraction, 0
+        self._sent_at = asyncio.get_running_loop().time()
+
+    def measure_silence_seconds(self):
+        return asyncio.get_running_loop().time() - self._sent_at
 
     async def read_into(self, target):
         if self._offset == self.size:
@@ -43,6 +48,7 @@ class PacedBody:
         is_stalled = self._offset > self._sent_fraction * self.size
         await asyncio.sleep(1e6 if is_stalled else self._seconds / self.size)
         target[0], self._offset = BODY[self._offset], self._offset + 1
+        self._sent_at = asyncio.get_running_loop().time()
         return 1
 
 
@@ -141,9 +147,9 @@ class Fleet:
                 JOB_ID, assignment.round_id, device_id, assignment.ticket
             )
             base, body = assignment.model, self.create_body(index)
-            return await service.updates.upload_update(
-                ticket, Upload("0" * 32, base.version, base.digest, 1, 0, body)
-            )
+            request = Upload("0" * 32, base.version, base.digest, 1, 0, body)
+            request = replace(request, measure_silence_seconds=body.measure_silence_seconds)
+            return await service.updates.upload_update(ticket, request)
 
         await self._run_training(device_id, assignment, index)
         url = assignment.update_url

@@ -38,6 +38,15 @@ def test_straggler_stalled_uploads_and_a_delayed_round_do_not_slow_later_rounds(
     run_fleet(check_fleet)
 
 
+def test_uploads_that_stall_after_a_slow_start_are_no_late_reports():
+    async def check_fleet(fleet):
+        fleet.create_body = lambda index: PacedBody(6, 0) if index < 8 else PacedBody(0.1)
+        budgets = [round_.budget for round_ in await fleet.wait_for_rounds(5)]
+        assert [b.planned_close_seconds for b in budgets] == [b.base_seconds for b in budgets]
+
+    run_fleet(check_fleet)
+
+
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_late_reports_lengthen_later_budgets_also_for_a_new_leader(is_interrupted):
     async def check_fleet(fleet):

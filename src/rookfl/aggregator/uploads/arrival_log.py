@@ -3,6 +3,7 @@
 The log is not replicated. An aggregator that fails takes a random sample of it along.
 """
 
+import contextlib
 import math
 import weakref
 from collections.abc import Callable
@@ -24,6 +25,10 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.leases import LEASE_FACTOR
 from rookfl.http_server.bodies import Body
 from rookfl.storage.state.view import ClusterView
+
+# An interrupted upload is still in progress if its last bytes are more recent than the larger of
+# these seconds and this fraction of the round's age.
+_MAX_SILENCE_SECONDS, _MAX_SILENCE_FRACTION = 0.7, 0.1
 
 
 class _RoundLog:
@@ -145,15 +150,21 @@ class ArrivalLog:
             age_seconds = self._view.clock.get_time() - log.arrivals.opened_at
             self._add_seconds(log, ticket, estimate_late_arrival(age_seconds))
 
-    def record_interruption(self, ticket: Ticket, body: TimedBody) -> None:
+    def record_interruption(
+        self, ticket: Ticket, body: TimedBody, measure_silence_seconds: Callable[[], float]
+    ) -> None:
         """Call when an upload ends without an update. After the close it is a late report."""
         if (log := self._find_log(ticket)) and (log.is_closed or self._has_closed(ticket)):
             opened_at = log.arrivals.opened_at
             end_time = body.extrapolate_end_time()
             end_time = end_time or opened_at + estimate_late_arrival(body.started_at - opened_at)
-            # An upload that should have ended by now has stalled: its device has left.
-            if end_time >= self._view.clock.get_time():
-                self._add_seconds(log, ticket, end_time - opened_at)
+            now = self._view.clock.get_time()
+            # The device of a silent or overdue upload has left. A few delayed bytes would otherwise
+            # predict a late end (journal/round-costs.md).
+            max_seconds = max(_MAX_SILENCE_SECONDS, _MAX_SILENCE_FRACTION * (now - opened_at))
+            with contextlib.suppress(OSError):
+                if end_time >= now and measure_silence_seconds() <= max_seconds:
+                    self._add_seconds(log, ticket, end_time - opened_at)
 
     def record_close(self, job_id: str, round_id: int) -> None:
         if log := self._jobs.get(job_id, {}).get(round_id):

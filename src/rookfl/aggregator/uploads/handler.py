@@ -342,7 +342,7 @@ class UpdateService:
         if shard.has_report(ticket.pseudonym):
             self._close_transfer(shard, ticket.pseudonym)
         else:
-            self._arrivals.record_interruption(ticket, body)
+            self._arrivals.record_interruption(ticket, body, upload.measure_silence_seconds)
 
     @contextlib.contextmanager
     def _use_key_holders(self, shard: Shard) -> Iterator[KeyHolderClient]:

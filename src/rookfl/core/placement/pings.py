@@ -17,6 +17,8 @@ PING_INTERVAL_SECONDS = 0.4
 OVERDUE_SECONDS = PING_INTERVAL_SECONDS + 1.0
 
 _WINDOW_SECONDS = 5.0
+# A round trip that stays longer for this long is that of a new route, and no queue.
+_BASE_SECONDS = 30.0
 _MIN_SEGMENT_COUNT = 20
 _MIN_QUEUE_SECONDS = 0.02
 _QUEUE_REPLY_COUNT = 2
@@ -42,20 +44,20 @@ class PingHistory:
         # The time of each peer's last reply, or of its addition.
         self._reply_times: dict[str, float] = {}
         self._replies: dict[str, deque[tuple[float, Ping]]] = {}
-        self._min_seconds: dict[str, float] = {}
+        self._round_trips: dict[str, deque[float]] = {}
 
     def add_peer(self, peer: str, now: float) -> None:
         self._reply_times[peer] = now
-        self._min_seconds[peer] = math.inf
+        self._round_trips[peer] = deque(maxlen=round(_BASE_SECONDS / PING_INTERVAL_SECONDS))
         self._replies[peer] = deque(maxlen=round(_WINDOW_SECONDS / PING_INTERVAL_SECONDS) + 1)
 
     def remove_peer(self, peer: str) -> None:
-        del self._reply_times[peer], self._replies[peer], self._min_seconds[peer]
+        del self._reply_times[peer], self._replies[peer], self._round_trips[peer]
 
     def add_reply(self, peer: str, now: float, ping: Ping) -> None:
         self._reply_times[peer] = now
         self._replies[peer].append((now, ping))
-        self._min_seconds[peer] = min(self._min_seconds[peer], ping.seconds)
+        self._round_trips[peer].append(ping.seconds)
 
     def has_answered(self, peer: str, start_time: float) -> bool:
         return self._reply_times.get(peer, start_time) > start_time
@@ -69,7 +71,7 @@ class PingHistory:
 
         def is_delayed(peer: str) -> bool:
             last = [ping for _, ping in self._replies[peer]][-_QUEUE_REPLY_COUNT:]
-            limit_seconds = self._min_seconds[peer] + _MIN_QUEUE_SECONDS
+            limit_seconds = min(self._round_trips[peer], default=math.inf) + _MIN_QUEUE_SECONDS
             is_late = bool(last) and all(ping.seconds > limit_seconds for ping in last)
             is_lost = any(ping.counts[0].retransmission_count for ping in last)
             return is_late or is_lost or not self.has_answered(peer, now - OVERDUE_SECONDS)

@@ -18,7 +18,8 @@ SUSTAINED_SAMPLE_COUNT = 10
 
 # A full link sends this fraction of its highest sustained rate, in each half of the last second.
 _FULL_FRACTION = 0.8
-_MIN_CAPACITY = 1e6
+# A queue can have other causes. A link was not full if it then sustains this multiple of its rate.
+_REFUTING_FACTOR = 1.3
 _PEAK_INTERVAL_SECONDS = 60.0
 _PEAK_INTERVAL_COUNT = 10
 
@@ -57,7 +58,7 @@ class TrafficHistory:
         self._samples = deque([first], maxlen=round(UTILIZATION_SECONDS / SAMPLE_SECONDS))
         self._peaks = _RecentPeaks()
         self._sustained_peaks = _RecentPeaks()
-        self._full_at = -math.inf
+        self._full_at, self._full_rate = -math.inf, 0.0
 
     def add_sample(self, sample: Sample) -> None:
         samples = self._samples
@@ -74,21 +75,22 @@ class TrafficHistory:
     def detect_full_link(self, is_queueing: bool) -> bool:
         """Devices at their own links' rates also cause a steady rate, but no queue."""
         samples, peak = self._samples, self._sustained_peaks.get_rates().send
-        if not is_queueing or peak < _MIN_CAPACITY:
+        if not is_queueing or peak < MIN_LINK_RATE:
             return False
         ends = [samples[-1 - index * SUSTAINED_SAMPLE_COUNT // 2] for index in (2, 1, 0)]
         if self.compute_cpu_utilization(ends[0].time) > BUSY_CPU_UTILIZATION:
             return False
         rates = itertools.starmap(_compute_rates, itertools.pairwise(ends))
         if is_full := all(item.send >= _FULL_FRACTION * peak for item in rates):
-            self._full_at = samples[-1].time
+            self._full_at, self._full_rate = samples[-1].time, peak
         return is_full
 
     def get_send_capacity(self) -> float:
         """Return `NodeHealth.send_capacity`."""
         age_seconds = self._samples[-1].time - self._full_at
         is_recent = age_seconds < _PEAK_INTERVAL_COUNT * _PEAK_INTERVAL_SECONDS
-        return self._sustained_peaks.get_rates().send if is_recent else 0.0
+        peak = self._sustained_peaks.get_rates().send
+        return peak if is_recent and peak < _REFUTING_FACTOR * self._full_rate else 0.0
 
     def compute_peak_rates(self, start_time: float, sample_count: int = 1) -> Rates:
         """Return the highest means over `sample_count` consecutive intervals."""

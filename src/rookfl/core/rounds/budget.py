@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from msgspec import UNSET
+from msgspec import UNSET, structs
 
 from rookfl.core.aggregation.convergence import get_majority_ratio, get_slow_group_level
 from rookfl.core.config import JobConfig
@@ -91,6 +91,11 @@ def choose_budget(
     recent = select_recent_rounds(config, history)
     slow_level = get_slow_group_level(work_level, parent_index)
     unplanned_seconds = estimate_unplanned_seconds(recent, slow_level)
+    previous = recent[-1].budget if recent else RoundBudget()
+    is_silent = all(member.can_prefetch and not member.report for member in members)
+    if is_silent and previous.seconds and not config.privacy:
+        # No prefetch could start. Without a budget, the round would wait for half of its deadline.
+        return structs.replace(previous, opens_early=True)
     if config.privacy:
         if not any(member.report and member.report.follows_plan for member in members):
             return RoundBudget(unplanned_close_seconds=unplanned_seconds)
@@ -99,7 +104,7 @@ def choose_budget(
     reported_seconds, updates = _fit_reports(config, members, work_level, parent_index, *sizes)
     if reported_seconds is None:
         return RoundBudget(unplanned_close_seconds=unplanned_seconds)
-    seconds, previous = reported_seconds, recent[-1].budget if recent else RoundBudget()
+    seconds = reported_seconds
     if previous.reported_seconds and work_level - previous.work_level <= _MAX_LEVEL_STEP:
         seconds = min(seconds, _MAX_REPORT_INCREASE * previous.reported_seconds)
     if unplanned_seconds and sum(map(is_unplanned, members)) >= MIN_UNPLANNED_SHARE * len(members):

@@ -19,6 +19,8 @@ _CLOSING_SHARE = 0.93
 # No periodic commit starts in this last part of a budget, where it would delay the one that lets
 # the round close (journal/round-costs.md).
 _RESERVED_FRACTION = 0.4
+# A shard whose uploads have paused commits this fraction of the budget before its end.
+_LEAD_FRACTION = 0.15
 # If the round stays open, the next commits follow after this fraction of it.
 _OVERTIME_FRACTION = 1 / 10
 # Under a budget, periodic commits only bound a receipt's delay, and every node applies each one.
@@ -100,8 +102,13 @@ def _fit_to_close(state: CommitState, close_at: float, due_at: float) -> float:
         return due_at
     if state.committed_update_count < state.required_update_count <= state.update_count:
         return state.batch_started_at
-    if due_at < close_at - _RESERVED_FRACTION * (close_at - state.opened_at):
+    round_seconds = close_at - state.opened_at
+    if due_at < close_at - _RESERVED_FRACTION * round_seconds:
         return due_at
     overtime_at = max(close_at, state.last_commit_at + state.commit_seconds)
     overtime_at += _OVERTIME_FRACTION * (overtime_at - state.opened_at)
+    if state.last_commit_at < (lead_at := close_at - _LEAD_FRACTION * round_seconds):
+        # A small shard can end below its part by chance.
+        quiet_at = state.last_transfer_at + _OVERTIME_FRACTION * round_seconds
+        overtime_at = min(overtime_at, max(lead_at, quiet_at))
     return min(overtime_at, state.batch_started_at + _MAX_COMMIT_INTERVAL_SECONDS)

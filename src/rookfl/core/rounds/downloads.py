@@ -114,7 +114,7 @@ def _choose_copy_spacing(
     speeds = sorted(member.report.download_bytes_per_second for member in members if member.report)
     round_seconds = budget.seconds or budget.unplanned_close_seconds
     if not (speeds and round_seconds):
-        return 0.0
+        return budget.copy_spacing or 0.0
     speed = speeds[int(_SLOW_QUANTILE * len(speeds))]
     other_seconds = max(0.0, round_seconds - budget.download_size / speed) + _MIN_OTHER_SECONDS
 

@@ -26,8 +26,9 @@ def create_history(rates, cpu_utilization=0.3):
         ([0, 10 * MB, 10 * MB], True, 0.9, 0),
         ([90 * MB, 10 * MB, 10 * MB], True, 0.3, 0),
         ([1000, 1000], True, 0.3, 0),
+        ([0, 2 * MB, 2 * MB], True, 0.3, 0),
     ],
-    ids=["full", "no queue", "busy event loop", "below the peak", "idle"],
+    ids=["full", "no queue", "busy event loop", "below the peak", "idle", "first contacts"],
 )
 def test_link_is_full_at_its_peak_with_a_queue(rates, is_queueing, cpu_utilization, expected):
     history = create_history(rates, cpu_utilization)
@@ -35,6 +36,15 @@ def test_link_is_full_at_its_peak_with_a_queue(rates, is_queueing, cpu_utilizati
     assert history.get_send_capacity() == pytest.approx(expected)
     history.add_sample(Sample(700, sum(rates), 0, 0))
     assert history.get_send_capacity() == 0
+
+
+@pytest.mark.parametrize(("rate", "expected"), [(11 * MB, 11 * MB), (17 * MB, 0)])
+def test_higher_rate_refutes_a_full_link(rate, expected):
+    history = create_history([0, 10 * MB, 10 * MB])
+    assert history.detect_full_link(is_queueing=True)
+    for step in range(1, 11):
+        history.add_sample(Sample(3 + step / 10, 20 * MB + step * rate // 10, 0, 1))
+    assert history.get_send_capacity() == pytest.approx(expected)
 
 
 @pytest.mark.parametrize(("late_peers", "expected"), [("abc", True), ("ab", False)])
@@ -46,6 +56,10 @@ def test_queue_delays_the_pings_to_most_peers(late_peers, expected):
             seconds = 0.1 if now > 0.4 and peer in late_peers else 0.06
             history.add_reply(peer, now, Ping(seconds, [SegmentCounts(1, 0)] * 2))
     assert history.is_queueing(1.3) == expected
+    for index in range(4, 100):
+        for peer in "abcd":
+            history.add_reply(peer, 0.4 * index, Ping(0.1, [SegmentCounts(1, 0)] * 2))
+    assert not history.is_queueing(40)
 
 
 @pytest.mark.parametrize(("is_link_full", "expected"), [(False, 72), (True, 9)])

@@ -52,6 +52,7 @@ def test_commit_delay(changes, expected_seconds):
         ({"batch_started_at": 103, "update_count": 199}, 107),
         ({"batch_started_at": 103, "update_count": 200}, 103),
         ({"batch_started_at": 103, "has_committed_quorum": True}, 105),
+        ({"batch_started_at": 103, "last_transfer_at": 104}, 105.95),
         # If the round does not close, the next commit follows after a tenth of its age.
         ({"batch_started_at": 105}, 107.7),
         ({"batch_started_at": 107, "last_commit_at": 107, "update_count": 201} | COMMITTED, 108.8),
@@ -62,7 +63,7 @@ def test_commits_fit_a_planned_close(changes, due_at):
         **structs.asdict(STATE)
         | {"checkpoint_size": 2**24, "transfer_count": 1, "last_commit_at": 100}
         | {"commit_seconds": 1, "opened_at": 100, "planned_close_at": 107}
-        | {"required_update_count": 200}
+        | {"required_update_count": 200, "last_transfer_at": 110}
         | changes
     )
     now = state.batch_started_at

@@ -132,6 +132,13 @@ def test_row_fractions_rise_to_1_and_the_least_one_always_fits_the_budget(work_l
     assert budget.row_fractions[0] * size / 1e5 < 0.78 * budget.seconds
 
 
+def test_cohort_without_reports_has_the_previous_budget():
+    previous = choose_budget(CONFIG, create_members("en/3", 100, 1e6), 0.0, [], 10**6, 10**6)
+    history, members = [RoundArrivals(1, 0.0, previous)], [Member("en/3", can_prefetch=True)] * 100
+    assert choose_budget(CONFIG, members, 0.0, history, 0, 0).seconds == previous.seconds
+    assert choose_budget(CONFIG, [Member("en/3")] * 100, 0.0, history, 0, 0).seconds is None
+
+
 def test_only_a_device_with_spare_time_yields_at_the_opening_of_a_large_round():
     budget = RoundBudget(seconds=5.0, download_size=2**18)
     starts = [budget.get_start_seconds(seconds, 500) for seconds in (1, 3, 3.9, math.inf)]
