@@ -14,7 +14,7 @@ from rookfl.auth.key_rings import KeyRing, derive_key
 from rookfl.core.aggregation.evaluation_rounds import EvaluationReceipts
 from rookfl.core.config import JobConfig
 from rookfl.core.records.identifiers import BlobId
-from rookfl.core.records.manifest import UpdateEntry, VersionRecord, decode_manifest
+from rookfl.core.records.manifest import UpdateEntry, VersionRecord, decode_manifest_updates
 from rookfl.core.records.quality import EvaluatedModel
 from rookfl.core.records.releases import ARTIFACT_VERSION, ReleasedModel, list_pinned_files
 from rookfl.core.rounds.jobs import Job
@@ -194,7 +194,7 @@ class _Cache:
     async def _fetch_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
         blob_id = BlobId(job_id, record.version, record.manifest_digest)
         content = await self._artifacts.fetch_file(blob_id)
-        return {entry.pseudonym: entry for entry in decode_manifest(content).updates}
+        return {entry.pseudonym: entry for entry in decode_manifest_updates(content)}
 
 
 def list_evaluated_models(job: Job) -> list[EvaluatedModel]:

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from rookfl.core.records.identifiers import BlobId
-from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.manifest import decode_manifest, decode_manifest_updates
 from rookfl.core.versions.publication import Publication
 from rookfl.core.versions.verification import verify_version
 from rookfl.storage.blobs import BlobStore
@@ -43,8 +43,9 @@ def test_later_formats_are_refused(blobs):
     with pytest.raises(ValueError, match="format_version 7"):
         decode_job(msgspec.msgpack.encode(job | {"format_version": 7}))
     manifest = msgspec.json.decode(blobs[decode_job(JOB_RECORD).latest.manifest_digest])
-    with pytest.raises(ValueError, match="format_version 7"):
-        decode_manifest(msgspec.json.encode(manifest | {"format_version": 7}))
+    for decode in (decode_manifest, decode_manifest_updates):
+        with pytest.raises(ValueError, match="format_version 7"):
+            decode(msgspec.json.encode(manifest | {"format_version": 7}))
 
 
 def test_format_1_job_continues_with_its_optimizer_state(blobs):

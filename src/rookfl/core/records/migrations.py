@@ -100,16 +100,20 @@ def import_record(fields: Fields, record_type: type[Record]) -> Record:
     return convert_fields(fields, record_type)
 
 
+def check_format_version(format_version: object, subject: str) -> None:
+    if format_version not in range(1, FORMAT_VERSION + 1):
+        raise ValueError(
+            f"{subject} has format_version {format_version}; "
+            f"this release reads 1 to {FORMAT_VERSION}"
+        )
+
+
 def import_stored_record(
     fields: Fields, record_type: type[Record], get_added_fields: Callable[[Fields], Fields]
 ) -> Record:
     """Import a manifest or a job record. `get_added_fields` returns what format 1 lacks."""
     format_version = fields.get("format_version")
-    if format_version not in range(1, FORMAT_VERSION + 1):
-        raise ValueError(
-            f"a record of job {fields.get('job_id')!r} has format_version {format_version}; "
-            f"this release reads 1 to {FORMAT_VERSION}"
-        )
+    check_format_version(format_version, f"a record of job {fields.get('job_id')!r}")
     if format_version == 1:
         fields["config"].update(max_locale_boost=1.0, short_round_count=0)
         optimizer = fields["config"]["optimizer"]
