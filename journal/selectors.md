@@ -43,5 +43,7 @@ Two runs with 200 invited, 20,000 phones and one selector saturated their four c
 No release read through a selector was stale, also right after a pause. A selector that was killed or paused for 18 s left gaps of at most 2.8 s between versions.
 For an aggregator they were 17.0 and 16.5 s, which is a round's deadline, at idle priority on a saturated machine and with `close_tail_fraction = 0`. That was not traced. A second run at normal priority had 3.3 and 3.1 s.
 
+The fault test's `selectors.toml` kills, pauses, isolates and wipes selectors, alone and with other nodes. One run with `--job-count 1 --seed 8` had no violation, and at most 8.8 s between versions.
+
 Two limits were found by reading. `outages` names no selector, so a request to a paused one waits for the client's timeout. And a stored `url` outlived a change of
 the entry URLs, so a punctual device stayed at an earlier cluster. The three clients now store one entry URL with their slots, and discard them once it is gone.

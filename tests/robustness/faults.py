@@ -209,6 +209,9 @@ class FaultInjector:
         domains = {cluster.domains[name] for name in affected if name in cluster.domains}
         is_tolerated = coordinator_count < self._majority_count and len(domains) <= 1
         scopes = ["coordinator"] * (coordinator_count > 0) + ["aggregator"] * bool(domains)
+        if selector_names := set(affected) & set(cluster.selector_names):
+            is_tolerated &= len(selector_names) < len(cluster.selector_names)
+            scopes.append("selector")
         if holder_names := set(affected) & set(cluster.key_holder_names):
             self._holder_recovered_at = get_time()
             is_tolerated &= len(holder_names) == 1
@@ -483,7 +486,11 @@ def inject_faults(
         secure_job = SecureJob.NONE if job_count == 1 or has_own_job else SecureJob.EXTRA
     has_key_holders = secure_job is not SecureJob.NONE
     cluster = IsolatedCluster(
-        output_directory / "cluster", coordinator_count, aggregator_count, has_key_holders
+        output_directory / "cluster",
+        coordinator_count,
+        aggregator_count,
+        has_key_holders,
+        script.selector_count if script else 0,
     )
     if not has_device_tls:
         cluster.disable_device_tls()

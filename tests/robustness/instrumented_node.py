@@ -36,6 +36,7 @@ _LOGGED_METHODS = {
         "follower_derivation": "rookfl.coordinator.leader.derivation:VersionDeriver.store_version",
     },
     "key-holder": {},
+    "selector": {},
 }
 # Synchronous methods of an aggregator, with a condition on the instance and the result.
 _LOGGED_CONDITIONS = {

@@ -54,6 +54,7 @@ class IsolatedCluster(LocalCluster):
         coordinator_count: int,
         aggregator_count: int,
         has_key_holders: bool = False,
+        selector_count: int = 0,
     ) -> None:
         coordinator_names = [f"coordinator-{index}" for index in range(coordinator_count)]
         self.domains = {
@@ -61,22 +62,23 @@ class IsolatedCluster(LocalCluster):
             for index in range(aggregator_count)
         }
         holder_names = [f"key-holder-{index}" for index in range(4 * has_key_holders)]
-        self.network = Network([*coordinator_names, *self.domains, *holder_names])
-        nodes = [
-            NodeAddress(name, address, _FIRST_PORT, self.domains.get(name))
+        selector_names = [f"selector-{index}" for index in range(selector_count)]
+        self.network = Network([*coordinator_names, *self.domains, *holder_names, *selector_names])
+        nodes = {
+            name: NodeAddress(name, address, _FIRST_PORT, self.domains.get(name))
             for name, address in self.network.addresses.items()
-            if name not in holder_names
-        ]
+        }
         holders = [
             NodeAddress(name, self.network.addresses[name], _FIRST_PORT, settings=_HOLDER_SETTINGS)
             for name in holder_names
         ]
         write_cluster_files(
             directory,
-            nodes[:coordinator_count],
-            nodes[coordinator_count:],
+            [nodes[name] for name in coordinator_names],
+            [nodes[name] for name in self.domains],
             use_tls=True,
             key_holders=holders,
+            selectors=[nodes[name] for name in selector_names],
         )
         super().__init__(directory)
         # Small uploads would otherwise never spill to disk.
@@ -98,7 +100,7 @@ class IsolatedCluster(LocalCluster):
         node_file.write_text(f"upload_memory_bytes = {byte_count}\n{node_file.read_text()}")
 
     def disable_device_tls(self) -> None:
-        for name in self.aggregator_names:
+        for name in self.aggregator_names + self.selector_names:
             table = read_table(node_file := self.directory / name / NODE_FILE)
             del table["tls"]
             url = table["listener"]["url"].replace("https:", "http:")

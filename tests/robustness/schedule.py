@@ -73,6 +73,8 @@ class ScheduledFault(Settings, frozen=True):
 
 class Script(Settings, frozen=True):
     faults: list[ScheduledFault]
+    # With any, the phones know only their URLs.
+    selector_count: int = 0
     # The load continues until this version is published.
     end_version: int = 0
     # If one of these has not occurred since the first fault, a further fault lasts until it does.
