@@ -134,6 +134,9 @@ The URL has a keyed tag, because the rate shows the size of the fleet. `exodus`,
 | Without a CDN | 8.8 | 17.5 | 10.0 | 7.0 |
 | With one | 7.0 | 7.0 | 7.0 | 7.0 |
 
+Additional reads are at least 60 s apart. With 15 s, a fleet of 100,000 read the rate 4.7 times per invitation instead of 1.5, which saturated the simulator.
+After two thirds of that fleet left, the next 55 s had 9, 10 and 9 rounds instead of 10 (three seeds of the model).
+
 The model's invited cohorts lose no members. [The bug](bugs/sleeping-devices-delay-rounds.md) remains as a limit without a CDN.
 
 **A stale rate.** At first a rate had no time. A device reads it before each check-in, so a CDN that ignored `max-age` overrode every later reply:

@@ -24,7 +24,7 @@ PUNCTUAL_SECONDS = SLOT_LIFETIME_SECONDS / 32
 
 # With a CDN, a device reads the rate this many times per period, but not more often than this.
 _WAKE_FACTOR = 4
-_MIN_WAKE_PERIOD_SECONDS = 15.0
+_MIN_WAKE_PERIOD_SECONDS = 60.0
 # Beyond this increase, waking with the devices that do not know of it costs too many connections.
 _MAX_EARLY_FACTOR = 1.5
 _GENERATION_COUNT = 4
