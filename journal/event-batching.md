@@ -68,6 +68,16 @@ With 1,400 first contacts a second on a shared core, 30 a second timed out inste
 | 12,000 | 6,956 | 5,029 | 15 | 1.21 | Yes |
 | 33,000 | 10,298 | 7,782 | 14,920 | 1.25 | No: the load was saturated, so it sent for longer than the 15 s by which the counts are divided |
 
-**33,000 a second were not shown.** At 1,500 per selector they need 22 selectors. Refusals are limited by descriptors: each is held for 2.5
-to 3.5 s, in a tenth of the limit, which was 20,000. A handshake on blocking sockets cost 0.65 ms on that machine. Running all of a
-selector's handshakes on its loop would save the thread switches, and was not tried.
+Descriptors limited those refusals: each was held for 2.5 to 3.5 s, in a tenth of the limit of 20,000, which allows 650 a second per selector.
+Refused and served connections now share nine tenths, and a refusal lasts exactly 2.5 s, which allows about 7,000. On a quiet 32-core Xeon, 12 s and one run each:
+
+| Selectors | Offered per second | Answered | Refused | Timed out | CPU ms per answer, with the refusals | Valid |
+|---|---|---|---|---|---|---|
+| 4 | 16,490 | 3,294 | 13,196 | 0 | 1.10 | Yes |
+| 6 | 14,154 of 33,000 | 4,271 | 9,884 | 0 | 1.10 | No: the load was saturated |
+| 8 | 13,809 of 33,000 | 6,007 | 7,802 | 0 | 1.10 | No |
+
+**33,000 a second were not shown,** because one machine cannot offer them. Selectors share nothing, so 8 should suffice at the measured 4,120 each.
+
+A longer backoff after a handshake's timeout was not built. An overloaded selector now closes instead, which already starts the backoff at 120 s.
+A timeout then means an outage, after which all of a small fleet's new phones would sleep for up to two minutes.
