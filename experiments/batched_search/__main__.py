@@ -54,7 +54,9 @@ def score_arms(task, arms, seed, scored_rounds):
         copies = {
             n: create_variants(x, parent.get(n), optimizer.settings) for n, x in model.items()
         }
-        optimizer.apply_gradients(*task.compute_gradients(copies, generator))
+        optimizer.apply_gradients(
+            *task.compute_gradients(copies, generator, number, seed, optimizer.settings)
+        )
         if number in scored_rounds:
             scores.append(task.compute_accuracies(optimizer.mix_model(is_published=True)))
     return np.transpose(scores)
