@@ -54,9 +54,7 @@ def score_arms(task, arms, seed, scored_rounds):
         copies = {
             n: create_variants(x, parent.get(n), optimizer.settings) for n, x in model.items()
         }
-        optimizer.apply_gradients(
-            *task.compute_gradients(copies, generator, number, seed, optimizer.settings)
-        )
+        optimizer.apply_gradients(*task.compute_gradients(copies, generator))
         if number in scored_rounds:
             scores.append(task.compute_accuracies(optimizer.mix_model(is_published=True)))
     return np.transpose(scores)
@@ -92,7 +90,7 @@ def search_settings(directory, stage):
         )
         gains = (scores[:, :-1] - scores[:, -1:]).T
         units = gains / [unit for _, unit in TASKS.values()]
-        # A loss against format 5 counts twice.
+        # A loss against the default counts twice.
         objectives = (units + np.minimum(units, 0)).mean(1)
         mean = weights @ points[np.argsort(-objectives[:-1])] / weights.sum()
         yield {"gains": gains.tolist(), "objectives": objectives.tolist(), "arms": arms}

@@ -9,7 +9,7 @@ from torch.nn import functional
 from experiments.batched_search.tasks import DEVICE
 
 UPDATE_COUNT = 1500
-# Format 5's value, the scale in which the search moves it, and one step on that scale.
+# The default, the scale in which the search moves it, and one step on that scale.
 SETTINGS = {
     "learning_rate": (1.1, "log", 0.2),
     "decay_rounds": (38, "log", 0.15),
@@ -23,18 +23,20 @@ SETTINGS = {
     "row_epsilon": (0.04, "log", 0.6),
     "max_row_amplification": (1.7, "log", 0.3),
     "tall_row_exponent": (0, "linear", 0.08),
+    "column_exponent": (1, "linear", 0.3),
+    "vector_exponent": (0.25, "linear", 0.15),
     "tall_beta1": (0.6, "logit", 0.4),
     "damping": (0.012, "log", 0.6),
     "tall_damping": (0.012, "log", 0.8),
     "second_tall_damping": (0.012, "log", 1.2),
-    "second_damping": (1000, "log", 0),
+    "second_damping": (1000, "log", 2),
     "row_damping": (0.012, "log", 1.5),
     "element_exponent": (1, "linear", 0.25),
     "tall_element_exponent": (0, "linear", 0.25),
     "element_beta": (0.85, "logit", 0.5),
     "element_damping": (0.2, "log", 0.7),
-    "history_strength": (1e-4, "log", 0),
-    "tall_history_strength": (1e-4, "log", 0),
+    "history_strength": (1e-4, "log", 0.8),
+    "tall_history_strength": (1e-4, "log", 0.8),
     "column_gain_rate": (0.45, "log", 0.6),
     "column_gain_warmup": (20, "log", 0.4),
     "equalization": (0.15, "log", 0.5),
@@ -53,73 +55,16 @@ SETTINGS = {
     "tall_decay": (1, "log", 0.5),
     "average_fraction": (0.65, "logit", 0.4),
     "average_order": (6, "log", 0.25),
-    "column_exponent": (0, "linear", 0.3),
-    "post_element": (0, "linear", 0.3),
-    "post_row": (0, "linear", 0.2),
-    "tall_post_row": (0, "linear", 0.2),
-    "step_norm": (0, "linear", 0.25),
-    "row_step_norm": (0, "linear", 0.2),
-    "tall_row_step_norm": (0, "linear", 0.2),
-    "along_momentum": (0, "linear", 0.3),
-    "tall_along_momentum": (0, "linear", 0.3),
-    "along_change": (0, "linear", 0.15),
-    "tall_along_change": (0, "linear", 0.15),
-    "radial": (0, "linear", 0.4),
-    "tall_radial": (0, "linear", 0.4),
-    "magnitude": (0, "linear", 0.15),
-    "tall_magnitude": (0, "linear", 0.15),
-    "row_size": (0, "linear", 0.3),
-    "tall_row_size": (0, "linear", 0.3),
-    "cautious_decay": (0, "linear", 0.3),
-    "tall_cautious_decay": (0, "linear", 0.3),
-    "l1_decay": (0, "linear", 0.25),
-    "tall_l1_decay": (0, "linear", 0.25),
-    "tall_decay_exponent": (0, "linear", 0.08),
-    "tall_caution": (3, "log", 0.8),
-    "tall_nesterov": (0.6, "linear", 0.3),
-    "tall_beta2": (0.7, "logit", 0.5),
-    "tall_row_beta": (0.25, "logit", 0.8),
-    "vector_beta": (0.25, "logit", 0.8),
-    "tall_column_gain": (1, "log", 0.6),
-    "max_norm_gain": (1.5, "log", 0.2),
-    "belief": (0, "linear", 0.25),
-    "step_scale": (1, "log", 0),
-    "vector_decay": (0, "linear", 0.4),
-    "first_scale": (1, "log", 0.3),
-    "tall_first_scale": (1, "log", 0.4),
-    "vector_exponent": (0, "linear", 0.15),
-    "vector_beta1": (0, "linear", 0.15),
-    "soft_clip": (0, "linear", 0),
-    "tall_soft_clip": (0, "linear", 0),
-    "credit": (0.5, "linear", 0.15),
-    "min_gain": (0.25, "log", 0.4),
-    "min_rms": (0.12, "log", 0.3),
-    "loss_backoff": (0.5, "logit", 0.7),
     # The search leaves the others alone.
     "tail_rate_fraction": (0.32, "log", 0),
     "late_fraction": (0.85, "logit", 0),
     "publishes_average": (1, "linear", 0),
+    "estimates_priors": (1, "linear", 0),
     "history_length": (6, "linear", 0),
     "triple_count": (1, "linear", 0),
-    "gamma": (-1, "linear", 0),
-    "late_gamma": (1, "linear", 0),
-    "weight_start": (100, "linear", 0),
-    "weight_length": (10, "linear", 0),
-    "batch_exponent": (0, "linear", 0),
-    "late_batch_exponent": (0, "linear", 0),
-    "limit": (6, "linear", 0),
-    "deflate": (0, "linear", 0),
-    "deflate_iterations": (2, "linear", 0),
-    "wide_column_exponent": (0, "linear", 0),
-    "deflate_power": (1, "linear", 0),
-    "unigram": (0, "linear", 0),
-    "others": (1, "linear", 0),
-    "unigram_floor": (0.05, "linear", 0),
     "spacing": (3, "linear", 0),
 }
 _MAX_HISTORY_LENGTH = 6
-EARLY = "step_scale beta1 tall_beta1 weight_decay tall_decay average_fraction damping tall_damping row_damping vector_scale tall_scale row_epsilon tall_row_exponent equalization".split()
-SETTINGS |= {"early_" + k: (0, "linear", 1.3 * (SETTINGS[k][2] or 0.2)) for k in EARLY}
 
 
 def compute_power(values):
@@ -179,14 +124,9 @@ class BatchedOptimizer:
         for key, (default, _, _) in SETTINGS.items():
             values = torch.tensor([float(arm.get(key, default)) for arm in arms], device=DEVICE)
             setattr(self.settings, key, values[:, None, None])
-        self._base = {k: getattr(self.settings, k) for k in EARLY}
         self.iterate = {name: x.expand(len(arms), *x.shape).clone() for name, x in model.items()}
         self.average = {name: x.clone() for name, x in self.iterate.items()}
         self.state, self.step_number = {}, 0
-        self._first_arm = arms[0]
-        self._has_history = any(
-            "history_strength" in k for arm in arms for k, v in arm.items() if v > 1e-3
-        )
         shapes = [view_tall(x).shape for x in self.iterate.values()]
         self._row_count = sum(shape[1] for shape in shapes if shape[2] > 1)
         self.rate = self._age = self._is_limited = 0 * self.settings.beta1
@@ -216,25 +156,19 @@ class BatchedOptimizer:
         excess = own - settings.gain_threshold
         changes = settings.equalization * (own - agreement.clamp(-1, 1))
         changes += settings.gain_increase * excess * self._is_limited.where(excess > 0, gains > 1)
-        return agreement, dict(
-            zip(
-                deltas,
-                (gains * changes.exp()).clamp(max=1e3).maximum(settings.min_gain),
-                strict=True,
-            )
-        )
+        return agreement, dict(zip(deltas, (gains * changes.exp()).clamp(0.25, 1e3), strict=True))
 
     def _advance_rate(self, agreement, loss):
         settings, previous, count = self.settings, self.rate, UPDATE_COUNT
         if self.step_number <= 2:
             self._first_loss = self._max_loss = loss.maximum(getattr(self, "_max_loss", loss))
-        credited = agreement.maximum((agreement + settings.credit).clamp(max=0.15))
+        credited = agreement.maximum((agreement + 0.5).clamp(max=0.15))
         credited = credited.where(loss < self._first_loss * (0.97 - count**-0.5), agreement)
         evidence = (credited - 0.27 / count**0.5).clamp(max=0.99)
         tolerance = (3 * previous).clamp(max=1) / (1 + 50 / count)
         rate = previous * ((1 + 0.7 * evidence) / (1 - evidence)).clamp(max=16)
         rate = rate.where(evidence > 0, previous / (1 - 0.5 * (credited + tolerance)).clamp(1, 3))
-        rate = rate.where(loss <= self._max_loss, rate.minimum(previous * settings.loss_backoff))
+        rate = rate.where(loss <= self._max_loss, rate.minimum(previous / 2))
         self._max_loss = self._max_loss.maximum(loss)
         progress = (self._age / settings.decay_rounds).clamp(max=9)
         fraction = (1 - progress).maximum(
@@ -242,46 +176,19 @@ class BatchedOptimizer:
         )
         scheduled = settings.learning_rate * fraction / math.sqrt(1 + 250 / count)
         rate = settings.first_fraction * scheduled if self.step_number == 1 else rate
-        if self.step_number <= self._first_arm.get("forced_rounds", 0) and self.step_number > 1:
-            rate = scheduled
         self.rate = rate.clamp(min=0.015).minimum(scheduled)
         self._is_limited = (self.rate == scheduled).float()
         speed = 1 + settings.age_per_overshoot * (-agreement).clamp(0, 1)
         self._age = self._age + (speed * self.rate / scheduled).clamp(min=0.3)
 
     def _decorrelate_matrix(self, name, values, is_tall):
-        settings = self.settings
-        get = lambda k: getattr(settings, "tall_" * is_tall + k)
-        columns = self._update_average(
-            (name, "columns"), values.square().mean(1, keepdim=True), settings.row_beta
-        )
-        values = values * (columns / columns.mean(2, keepdim=True) + 0.0016) ** (
-            -(settings.column_exponent + settings.wide_column_exponent * (values.shape[2] > 64)) / 2
-        )
-        if (rank := int(self._first_arm.get("deflate", 0))) and values.shape[2] > 64:
-            basis = self.state.get((name, "basis"))
-            count = int(self._first_arm.get("deflate_iterations", 2)) if basis is not None else 3
-            basis = (
-                torch.randn(len(values), values.shape[2], rank, device=DEVICE)
-                if basis is None
-                else basis
-            )
-            for _ in range(count):
-                basis = torch.linalg.qr(values.mT @ (values @ basis))[0]
-            self.state[name, "basis"] = basis
-            projection = values @ basis
-            e, v = torch.linalg.eigh((projection.mT @ projection).double())
-            e = e + 1e-4 * e.mean(1, keepdim=True)
-            change = (
-                (v * ((e[:, :1] / e) ** (0.5 * settings.deflate_power[:, 0]) - 1)[:, None]) @ v.mT
-            ).float()
-            values = values + projection @ (change @ basis.mT)
-        rows = values - settings.belief * self.state.get((name, "rows"), 0)
-        self.state[name, "rows"] = values.lerp(self.state.get((name, "rows"), 0 * values), 0.5)
+        settings, powers = self.settings, values.square().mean(1, keepdim=True)
+        factors = (powers / compute_power(values) + 0.0016) ** (-settings.column_exponent / 2)
+        rows = values = values * factors
         squares = self._update_average((name, "element"), rows.square(), settings.element_beta)
         squares = squares / (squares.mean((1, 2), keepdim=True) + 1e-30)
         exponent = settings.tall_element_exponent if is_tall else settings.element_exponent
-        gram = self._update_average((name, "gram"), correlate_blocks(rows, rows), get("beta2"))
+        gram = self._update_average((name, "gram"), correlate_blocks(rows, rows), settings.beta2)
         dampings = settings.damping, settings.second_damping
         if is_tall:
             dampings = settings.tall_damping, settings.second_tall_damping
@@ -293,22 +200,15 @@ class BatchedOptimizer:
         first, second = compute_inverse_root(torch.cat([gram, gram]), torch.cat(dampings)).chunk(2)
         values = multiply_blocks(values, normalize_multiplier(first @ second, gram))
         values = values * (squares + settings.element_damping) ** (-exponent / 2)
-        if not is_tall:
-            squares = self._update_average(
-                (name, "post"), values.square() / compute_power(values), settings.element_beta
-            )
-            values = values * (squares + settings.element_damping) ** (-settings.post_element / 2)
         strength = settings.tall_history_strength if is_tall else settings.history_strength
         return self._remove_oscillations(name, values, strength)
 
     def _remove_oscillations(self, name, values, strength):
         """Precondition each row by the inverse covariance of its own last differences."""
         values = values / (compute_power(values) * values.shape[2]).sqrt()
-        history = [values, *self.state.get((name, "history"), [])][
-            : _MAX_HISTORY_LENGTH * self._has_history + 1
-        ]
+        history = [values, *self.state.get((name, "history"), [])][: _MAX_HISTORY_LENGTH + 1]
         self.state[name, "history"] = history
-        if len(history) < 3 or not self._has_history:
+        if len(history) < 3 or strength.max() < 1e-3:
             return values
         vectors = []
         # Each Sherman-Morrison update adds one difference to the covariance.
@@ -322,36 +222,21 @@ class BatchedOptimizer:
             values = values - vector * (factor * (vector * history[0]).sum(2, keepdim=True))
         return values
 
-    def _apply_column_gain(self, name, step, correlations, is_tall):
+    def _apply_column_gain(self, name, step, correlations):
         settings, identity = self.settings, torch.eye(correlations.shape[3], device=DEVICE)
         mean = correlations.diagonal(0, 2, 3).mean(2)[..., None, None]
         warmup = (self.step_number / settings.column_gain_warmup).clamp(max=1)
-        rate = (
-            settings.tall_column_gain**is_tall
-            * settings.column_gain_rate
-            * warmup**2
-            / (1 + 250 / UPDATE_COUNT)
-        )[..., None]
+        rate = (settings.column_gain_rate * warmup**2 / (1 + 250 / UPDATE_COUNT))[..., None]
         log_gain = 0.95 * self.state.get((name, "log"), 0) + rate * (correlations - mean * identity)
         log_gain = torch.linalg.solve_ex(identity + 0.05 * log_gain @ log_gain, log_gain)[0]
         self.state[name, "log"] = log_gain
         result = multiply_blocks(step, torch.linalg.matrix_power(identity + log_gain / 4, 4))
-        return result * (
-            settings.max_norm_gain * (compute_power(step) / compute_power(result)).sqrt()
-        ).clamp(max=1)
+        return result * (1.5 * (compute_power(step) / compute_power(result)).sqrt()).clamp(max=1)
 
     def _compute_step(self, name, delta, parameters, gain):
         settings, rate, (_, row_count, width) = self.settings, self.rate, delta.shape
         is_tall, powers = row_count > 24 * width, delta.square().mean(2, keepdim=True)
-        get = lambda k: getattr(settings, "tall_" * (is_tall and width > 1) + k)
-        project = lambda x, v: (
-            v * ((x * v).sum(2, keepdim=True) / (v.square().sum(2, keepdim=True) + 1e-20))
-        )
-        rows_of = lambda x: x.square().mean(2, keepdim=True) / compute_power(x)
-        keep = lambda x, old: x * (compute_power(old) / compute_power(x)).sqrt()
-        second = self._update_average(
-            (name, "second"), powers, get("row_beta") if width > 1 else settings.vector_beta
-        )
+        second = self._update_average((name, "second"), powers, settings.row_beta)
         divisors = second + settings.row_epsilon**2 * second.mean(1, keepdim=True) + self._epsilon
         values = delta / divisors.sqrt()
         if width > 1:
@@ -359,112 +244,40 @@ class BatchedOptimizer:
             before, after = powers / divisors, values.square().mean(2, keepdim=True) + 1e-30
             factor = before.sum(1, keepdim=True) / after.sum(1, keepdim=True)
             values *= factor.minimum(settings.max_row_amplification**2 * before / after).sqrt()
-            ratio = (values.square().mean(2, keepdim=True) + 1e-3) / (before + 1e-3)
-            values = keep(values * ratio ** (-get("post_row") / 2), values)
-            previous = self.state.get((name, "first"), 0 * values)
-            changed = values + get("along_momentum") * project(values, previous)
-            changed = changed + get("along_change") * project(
-                values, self.state.get((name, "change"), 0 * values)
-            )
-            self.state[name, "change"] = values - previous
-            values = keep(changed + get("radial") * project(values, parameters), values)
-        if is_tall and width > 1:
-            factors = (divisors / divisors.mean(1, keepdim=True)) ** (
-                settings.tall_row_exponent / 2
-            )
-            values = values * (factors / compute_power(factors).sqrt())
+        if is_tall:
+            exponent = settings.tall_row_exponent if width > 1 else settings.vector_exponent
+            scaled = values * (divisors / divisors.mean(1, keepdim=True)) ** (exponent / 2)
+            values = scaled * (compute_power(values) / compute_power(scaled)).sqrt()
         beta = settings.tall_beta1 if is_tall and width > 1 else settings.beta1
-        if width == 1:
-            beta = (beta + settings.vector_beta1).clamp(0, 0.95)
-            values = keep(
-                values
-                * (divisors / divisors.mean(1, keepdim=True)) ** (settings.vector_exponent / 2),
-                values,
-            )
-        elif self._first_arm.get("soft_clip") or self._first_arm.get("tall_soft_clip"):
-            values = keep(values / (1 + get("soft_clip") * values.square()).sqrt(), values)
         previous = self.state.get((name, "first"), 0 * values)
         first = self._update_average((name, "first"), values, beta)
-        step = first.lerp(values, get("nesterov") * (1 - beta))
-        step = (step + get("caution") * values).clamp(step.clamp(max=0), step.clamp(min=0))
+        step = first.lerp(values, settings.nesterov * (1 - beta))
+        step = (step + settings.caution * values).clamp(step.clamp(max=0), step.clamp(min=0))
         share = row_count / max(row_count, self._row_count)
         shares = powers / (powers.sum(1, keepdim=True) + 1e-30)
         factor = (settings.reference_row_count * sum_products(shares, shares)).clamp(0.09, 1).sqrt()
         scale, decay = settings.vector_scale * share**settings.vector_share_exponent, 0
         if width > 1:
-            step = self._apply_column_gain(name, step, correlate_blocks(values, previous), is_tall)
-            size = parameters.abs() / (parameters.square().mean(2, keepdim=True) + 1e-12).sqrt()
-            changed = (
-                step
-                * (size + 0.5) ** get("magnitude")
-                * (
-                    (rows_of(parameters) + 0.05) ** (get("row_size") / 2)
-                    * (rows_of(step) + 0.1) ** (-get("row_step_norm") / 2)
-                )
-            )
-            step = keep(changed, step) * (compute_power(step) / (0.4 * compute_power(values))) ** (
-                -settings.step_norm / 2
-            )
+            step = self._apply_column_gain(name, step, correlate_blocks(values, previous))
             factor = factor * min(1, 32 / width) ** settings.width_exponent
-            rms = compute_power(parameters).sqrt().maximum(settings.min_rms)
+            rms = compute_power(parameters).sqrt().clamp(min=0.12)
             scale = 0.85 * 0.3**0.5 * (rms / 0.3) ** settings.rms_exponent
             scale = scale * share**settings.share_exponent * settings.tall_scale**is_tall
             decay = (settings.weight_decay * settings.tall_decay**is_tall * rate**2).clamp(max=1)
             decay = decay / (1 + settings.decay_saturation * rate**2)
             decay = decay * gain.clamp(max=1) ** 2 * factor * second / divisors
-            decay = (
-                decay
-                * (1 + get("cautious_decay") * -(step * parameters).sign())
-                * ((size + 0.3) / 1.3) ** -get("l1_decay")
-            )
-            if is_tall:
-                logs = divisors.log()
-                decay = (
-                    decay
-                    * (settings.tall_decay_exponent / 2 * (logs - logs.mean(1, keepdim=True))).exp()
-                )
-        else:
-            decay = (
-                settings.vector_decay
-                * settings.weight_decay
-                * rate**2
-                * gain.clamp(max=1) ** 2
-                * factor
-                * (row_count < 500)
-            )
-        scale = gain * scale * factor * settings.step_scale
+        scale = gain * scale * factor
         slope = sum_products(delta, first).maximum(0.35 * sum_products(delta, values).clamp(min=0))
         self.state[name, "gain"] = torch.stack([gain, scale, slope])
         sizes = [parameters.square().mean(axis, keepdim=True).sqrt() for axis in (1, 2)]
         limits = settings.relative_step * torch.minimum(*sizes) + 390 * delta.abs()
         limits = rate * gain * limits * (delta != 0)
         decay = decay * (limits / (rate * scale)).clamp(max=1) ** 2
-        return (
-            (
-                rate * scale * step
-                - decay * (parameters - (width == 1) * parameters.mean(1, keepdim=True))
-            )
-            .clamp(-limits, limits)
-            .nan_to_num()
-        )
+        return (rate * scale * step - decay * parameters).clamp(-limits, limits).nan_to_num()
 
     def apply_gradients(self, gradients, losses):
-        model = self.mix_model()
         self.step_number += 1
-        for k, x in self._base.items():
-            e, kind = (
-                getattr(self.settings, "early_" + k) * math.exp((1 - self.step_number) / 8),
-                SETTINGS[k][1],
-            )
-            setattr(
-                self.settings,
-                k,
-                x * e.exp()
-                if kind == "log"
-                else (x.logit() + e).sigmoid()
-                if kind == "logit"
-                else x + e,
-            )
+        model = self.mix_model()
         deltas = {name: -0.3 * view_tall(gradient) for name, gradient in gradients.items()}
         norm = 0.1 if self.step_number == 1 else 0.6
         self._epsilon = (0.003 * norm) ** 2 / sum(x[0].numel() for x in deltas.values())
@@ -475,31 +288,10 @@ class BatchedOptimizer:
         for name, delta in deltas.items():
             iterate = view_tall(self.iterate[name])
             step = self._compute_step(name, delta, view_tall(model[name]), gains[name])
-            if self.step_number == 1 and self._first_arm.get("unigram"):
-                if name == "output.bias":
-                    floor = -delta.quantile(
-                        self._first_arm.get("unigram_quantile", 0.25), 1, keepdim=True
-                    )
-                    step = (
-                        (1 + delta / floor).clamp(min=0) + self.settings.unigram_floor
-                    ).log() * self.settings.unigram
-                    step = step - step.mean(1, keepdim=True)
-                else:
-                    step = step * self.settings.others
-                self.state[name, "first"] = self.state[name, "first"] * self._first_arm.get(
-                    "kept_momentum", 1
-                )
-                if self._first_arm.get("forget"):
-                    for k in ("second", "gram", "row_gram", "element", "columns"):
-                        self.state.pop((name, k), None)
+            if self.step_number == 1 and name == "output.bias":
+                ratios = (1 - delta / delta.quantile(0.25, 1, keepdim=True)).clamp(min=0)
+                priors = (ratios + 0.05 + delta.shape[1] / (32 * UPDATE_COUNT)).log()
+                is_used = self.settings.estimates_priors * ratios.amax(1, keepdim=True) > 64
+                step = (priors - priors.mean(1, keepdim=True)).where(is_used, step)
             iterate += step
-            if self.step_number == 1 and delta.shape[2] > 1:
-                iterate += view_tall(model[name]) * (
-                    (
-                        self.settings.tall_first_scale
-                        if delta.shape[1] > 24 * delta.shape[2]
-                        else self.settings.first_scale
-                    )
-                    - 1
-                )
             view_tall(self.average[name]).lerp_(iterate, weight)

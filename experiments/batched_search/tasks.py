@@ -8,10 +8,9 @@ from benchmarks.generality import architectures
 
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 VARIANT_COUNT = 3
-REPLAY_COUNT = 2
 # About the effective number of examples of a round with a short budget.
 EXAMPLE_COUNT = 24_576
-_MAX_LOGIT_COUNT = 2**30 if DEVICE == "cuda" else 1
+_MAX_LOGIT_COUNT = 2**32 if DEVICE == "cuda" else 1
 
 
 def embed_tokens(table, tokens):
@@ -79,18 +78,12 @@ class DeviceLayers(architectures.Layers):
 
 class Task:
     def __init__(self, directory, name):
-        self._is_replay, self._rounds, self._directory = name.endswith("+replay"), {}, directory
-        name = name.removesuffix("+replay")
         self.name, self._layout = name, dict(np.load(f"{directory}/{name}.npz"))
         self._training, self._validation = (
             torch.tensor(self._layout.pop(split), device=DEVICE).long()
             for split in ("training", "validation")
         )
         self._is_text = self._training.ndim == 1
-        if DEVICE == "cpu" and self._is_text:
-            self._validation = self._validation[:: max(1, len(self._validation) // 5000)]
-        if name == "preset-large":
-            self._validation = self._validation[::2]
         self._vocabulary_size = int(self._layout["output.bias"][2])
 
     def create_model(self, generator):
@@ -117,70 +110,23 @@ class Task:
         for parts in zip(*(x.split(size * multiple) for x in model.values()), strict=True):
             yield dict(zip(model, parts, strict=True))
 
-    def _replay(self, number, seed, settings):
-        key = 1 + seed % REPLAY_COUNT
-        if (key, number) not in self._rounds:
-            data = np.load(f"{self._directory}/rounds-default-{key}.npz")
-            self._rounds[key, number] = [
-                torch.tensor(data[f"{k}{number}"], device=DEVICE) for k in "px"
-            ]
-        phones, rows = self._rounds[key, number]
-        n, steps, raw, product, strata = phones.T[:5]
-        s = lambda k: getattr(settings, k)[:, 0]
-        p = ((number - s("weight_start")) / s("weight_length")).clamp(0, 1)
-        gamma = s("gamma").lerp(s("late_gamma"), p)
-        w = (raw / raw.mean()) ** gamma * (n / steps / 12) ** s("batch_exponent").lerp(
-            s("late_batch_exponent"), p
-        )
-        w = w.minimum(s("limit") * 0.55 * w.mean(1, keepdim=True))
-        w = w.where(s("gamma") >= 0, product)
-        w = (w * steps / n).repeat_interleave(n.long(), 1)
-        w = w / w.sum(1, keepdim=True)
-        count = len(rows) // 3
-        return rows[: 3 * count].long().view(3, count, 3), w[:, : 3 * count].reshape(-1, count)
-
-    def compute_gradients(self, copies, generator, number=0, seed=0, settings=None):
+    def compute_gradients(self, copies, generator):
         """`copies` has each model's variants in a row. Return their mean gradient and loss."""
         count = EXAMPLE_COUNT // VARIANT_COUNT
         shape = (VARIANT_COUNT, count // 16, 1) if self._is_text else (VARIANT_COUNT, count)
         starts = torch.randint(len(self._training) - 17, shape, generator=generator, device=DEVICE)
         rows = self._training[starts + torch.arange(17, device=DEVICE) if self._is_text else starts]
-        weights = None
-        if self._is_replay:
-            rows, weights = self._replay(number, seed, settings)
-            count = rows.shape[1]
-        results, offset = [], 0
-        chunk = (
-            10**9
-            if DEVICE == "cuda"
-            else (1024 * 512 // self._vocabulary_size if not self._is_text else 64)
-        )
+        results = []
         for model in self._split_models(copies, count, VARIANT_COUNT):
             model = {name: tensor.detach().requires_grad_() for name, tensor in model.items()}
-            size, total = len(model["output.bias"]), None
-            for start in range(0, rows.shape[1], chunk):
-                batch = rows[:, start : start + chunk].repeat(size // VARIANT_COUNT, 1, 1)
-                w = (
-                    None
-                    if weights is None
-                    else weights[offset : offset + size, start : start + chunk, None] * 3 * count
-                )
-                logits, targets = self.compute_logits(model, batch), self._select_targets(batch)
-                errors, targets = logits.detach().softmax(-1), targets[..., None]
-                probabilities = errors.gather(-1, targets)
-                errors.scatter_(-1, targets, probabilities - 1)
-                if w is not None:
-                    errors *= w.to(errors.dtype)
-                gradients = torch.autograd.grad(logits, list(model.values()), errors)
-                parts = (
-                    *gradients,
-                    -(probabilities.float().clamp(min=1e-20).log() * (1 if w is None else w)).sum(
-                        (1, 2)
-                    ),
-                )
-                total = parts if total is None else torch._foreach_add(total, parts)
-            offset += size
-            results.append([x.unflatten(0, (-1, VARIANT_COUNT)).mean(1) / count for x in total])
+            batch = rows.repeat(len(model["output.bias"]) // VARIANT_COUNT, 1, 1)
+            logits, targets = self.compute_logits(model, batch), self._select_targets(batch)
+            errors, targets = logits.detach().softmax(-1), targets[..., None]
+            probabilities = errors.gather(-1, targets)
+            errors.scatter_(-1, targets, probabilities - 1)
+            gradients = torch.autograd.grad(logits, list(model.values()), errors)
+            parts = *gradients, -probabilities.float().clamp(min=1e-20).log().sum((1, 2))
+            results.append([x.unflatten(0, (-1, VARIANT_COUNT)).mean(1) / count for x in parts])
         *gradients, losses = (torch.cat(x).nan_to_num() for x in zip(*results, strict=True))
         return dict(zip(copies, gradients, strict=True)), losses
 
