@@ -113,10 +113,11 @@ def test_first_step_is_large_only_if_both_metrics_are_at_chance_level(accuracy, 
 
 
 @pytest.mark.parametrize(("format_version", "is_fast"), [(5, False), (6, True)])
-def test_first_rate_of_a_random_model_without_a_correct_guess(format_version, is_fast):
+@pytest.mark.parametrize("accuracy", [0.0, 1e-5])
+def test_first_rate_of_a_random_model_with_few_correct_guesses(accuracy, format_version, is_fast):
     model = {"w": np.random.default_rng(0).standard_normal((30, 8), np.float32)}
-    delta, metrics = np.random.default_rng(1).normal(0, 1e-3, 240), {"accuracy": 0.0, "loss": 8.1}
-    inputs = StepInput(model, delta, {}, 1, 3000.0, 0.1, metrics)
+    delta = np.random.default_rng(1).normal(0, 1e-3, 240)
+    inputs = StepInput(model, delta, {}, 1, 3000.0, 0.1, {"accuracy": accuracy, "loss": 8.1})
     _, state = create_format_optimizer(format_version).compute_step(inputs)
     assert (state["rate"][0] > 0.3) == is_fast
 
