@@ -90,4 +90,8 @@ At first it ignored every lease, and abandoned a round whose devices were in the
 One that is late but not yet at its first status request still loses such a round.
 
 **The evidence can be missing.** In two runs of `benchmarks.storm` with 600 invited on four saturated cores, the next version came 53 s after the departure. In the one that was examined, no later cohort had been invited yet,
-so the open round, with 122 updates, waited for three budgets of 12 s and more. The next cohort was ready by then. A full-size job has a budget of 4 to 7 s and up to three invited cohorts, and was not measured.
+so the open round, with 122 updates, waited for three budgets of 12 s and more. The next cohort was ready by then.
+
+**At full size,** on separate machines in three regions, half of the fleet left about a second before a round opened. That round was abandoned after 11 s, and two versions were 31 s apart:
+its replacement was invited 6 s after the opening, prefetched for 13 s, and took 12 s. A cohort whose departure is being confirmed therefore no longer opens.
+That was tested only on the virtual clock. The abandoned round also enlarged one cohort to 10,807, which remains.

@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from rookfl.aggregator.shards import shard
+from rookfl.coordinator.leader import departures
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import pipeline
 from rookfl.storage.state.job_records import load_job
@@ -194,6 +195,29 @@ def test_cohorts_that_have_left_are_replaced_while_a_round_is_open(monkeypatch, 
         assert max(list_open_seconds(job.ended_rounds)) < 2 * BUDGET_SECONDS
 
     monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 20)
+    run_fleet(check_fleet, device_count=device_count)
+
+
+def test_round_does_not_open_while_the_departure_of_its_cohort_is_being_confirmed(monkeypatch):
+    device_count = 10 * COHORT_SIZE
+
+    async def check_fleet(fleet):
+        hosts = fleet.environment.get_hosts("aggregator")
+        fleet.choose_url = lambda index: hosts[index % len(hosts)].name
+        fleet.get_finisher_count = lambda round_id: QUORUM + 5
+        job = await fleet.wait_until(lambda job: job.active_round and job.latest.version == 2)
+        round_id = job.invited_rounds[0].round_id
+        await asyncio.sleep(2)
+        # More than the quorum remain, but too few of them would finish.
+        for index in range(device_count):
+            if index % 5 < 2:
+                fleet.disconnect_device(index)
+        job = await fleet.wait_until(lambda job: job.latest.version == 4)
+
+        assert round_id not in {round_.round_id for round_ in job.ended_rounds}
+
+    monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 20)
+    monkeypatch.setattr(departures, "_CONFIRMATION_SECONDS", BUDGET_SECONDS)
     run_fleet(check_fleet, device_count=device_count)
 
 

@@ -45,6 +45,8 @@ class TrackedCohort:
         # Without the members whose prefetch is overdue, or None while an aggregator is silent.
         self.active_count: int | None = None
         self.max_active_count = 0
+        # The local time since which too many members have left, until that cancels the round.
+        self.departed_since = math.inf
         # By the aggregator's instance: its last reply.
         self.replies: dict[str, Readiness] = {}
         # By pseudonym: the instance of the aggregator with the member's latest status.

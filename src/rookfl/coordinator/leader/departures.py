@@ -30,24 +30,22 @@ class DepartureMonitor:
         self._writer = writer
         self._cohorts = cohorts
         self._arrivals = arrivals
-        # By round ID: the local time since which the cohort has left.
-        self._departure_times: dict[int, float] = {}
         # The ID of the last round that had opened at a cancellation, and of the last invited one.
         self._cancellation: tuple[int, float] = (-1, math.inf)
 
     async def cancel_departed_cohorts(self, job: Job) -> None:
         """Call after each collection of reports."""
-        now, times = asyncio.get_running_loop().time(), {}
+        now, round_ids = asyncio.get_running_loop().time(), []
         opened = [job.active_round] if job.active_round else job.ended_rounds
         opened_id = opened[-1].round_id if opened else 0
         # A replacement gets its round, because only a missed quorum enlarges the later cohorts.
         max_round_id = self._cancellation[1] if self._cancellation[0] == opened_id else math.inf
         for round_ in job.invited_rounds:
             cohort = await self._cohorts.load_cohort(round_)
-            if round_.round_id <= max_round_id and self._has_left(job, cohort):
-                times[round_.round_id] = self._departure_times.get(round_.round_id, now)
-        self._departure_times = times
-        round_ids = [key for key, time in times.items() if now >= time + _CONFIRMATION_SECONDS]
+            has_left = round_.round_id <= max_round_id and self._has_left(job, cohort)
+            cohort.departed_since = min(cohort.departed_since, now) if has_left else math.inf
+            if now >= cohort.departed_since + _CONFIRMATION_SECONDS:
+                round_ids.append(round_.round_id)
         snapshot = self._view.snapshot
         if round_ids and (current := snapshot.jobs.get(job.job_id)) == job:
             self._cancellation = opened_id, min(max_round_id, job.invited_rounds[-1].round_id)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from typing import NamedTuple
 
 from msgspec import structs
@@ -151,7 +152,7 @@ class RoundOpener:
         return await self._commit_opening(snapshot, job, invited, task, cohort, None)
 
     def _is_ready(self, job: Job, invited: Round, cohort: TrackedCohort) -> bool:
-        if cohort.present_count < job.config.quorum:
+        if cohort.present_count < job.config.quorum or math.isfinite(cohort.departed_since):
             return False
         if cohort.has_prefetched():
             return True
