@@ -7,7 +7,7 @@ result depends only on the round and the checkpoints' digests, so the work can p
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -56,6 +56,10 @@ logger = logging.getLogger(__name__)
 _MIN_PARALLEL_MODEL_SIZE = 2**19
 # After a round's opening, whose assignments need the cores first.
 _PRELOAD_DELAY_SECONDS = 2.0
+# More would keep the GIL and the cores from the heartbeats (journal/many-jobs-at-once.md).
+_MAX_CONCURRENT_STEP_COUNT = 2
+# A step then starts in any case, so that the long ones of other jobs cannot block it.
+_MAX_STEP_WAIT_SECONDS = 10.0
 
 Result = TypeVar("Result")
 
@@ -117,6 +121,7 @@ class VersionDeriver:
         self._derivations: dict[str, _SharedDerivation] = {}
         # By job ID: the active round's ID, and its inputs.
         self._preloads: dict[str, tuple[int, asyncio.Task[_Inputs]]] = {}
+        self._step_slots = asyncio.Semaphore(_MAX_CONCURRENT_STEP_COUNT)
         view.events.job_listeners.append(self._discard_derivation)
         view.events.job_listeners.append(self._schedule_preload)
 
@@ -252,7 +257,8 @@ class VersionDeriver:
         if plugin_process:
             publication = await plugin_process.run_function(config.optimizer, derive)
         else:
-            publication = await asyncio.to_thread(derive)
+            async with self._limit_steps(job):
+                publication = await asyncio.to_thread(derive)
         timer.end_step("optimizer")
         logger.info(
             "job %s: round %d derivation seconds: %s; during the sum: %s",
@@ -263,6 +269,16 @@ class VersionDeriver:
         )
         levels = inputs.reader.compute_levels(publication, summary, accumulator)
         return Derivation(publication, levels)
+
+    @contextlib.asynccontextmanager
+    async def _limit_steps(self, job: Job) -> AsyncIterator[None]:
+        with contextlib.ExitStack() as stack:
+            if job.latest.model_size >= _MIN_PARALLEL_MODEL_SIZE:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_MAX_STEP_WAIT_SECONDS):
+                        await self._step_slots.acquire()
+                        stack.callback(self._step_slots.release)
+            yield
 
     def _schedule_preload(self, job_id: str, before: Job | None, job: Job | None) -> None:
         previous, active = (item and item.active_round for item in (before, job))

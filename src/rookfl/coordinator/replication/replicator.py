@@ -25,7 +25,7 @@ from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state import records
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.storage.state.view import ClusterView
-from rookfl.system.tasks import start_task
+from rookfl.system.tasks import has_failed, start_task
 from rookfl.tensors import Buffer
 
 logger = logging.getLogger(__name__)
@@ -225,7 +225,7 @@ class BlobReplicator:
 
         names = sorted(self._rank_names(job), key=lambda name: name not in derivers)
         majority, loop = len(names) // 2 + 1, asyncio.get_running_loop()
-        is_minimal, late_at = len(derivers) == majority, loop.time() + hedge_seconds
+        is_minimal = len(derivers) == majority
         try:
             results = await call_hedged(
                 store_on, names, hedge_seconds=hedge_seconds * is_minimal, success_count=majority
@@ -234,7 +234,9 @@ class BlobReplicator:
             # The version may outlive its checkpoints and this leader, so all should have it.
             self._late_at = loop.time()
             raise
-        if is_minimal and loop.time() >= late_at:
+        # More derivers would not help if the late ones have still beaten the hedged requests.
+        tasks = (confirmations or {}).values()
+        if is_minimal and any(has_failed(task) or not task.done() for task in tasks):
             self._late_at = loop.time()
         return dict(results)
 
