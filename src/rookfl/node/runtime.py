@@ -15,7 +15,6 @@ from aiohttp import web
 
 from rookfl.auth.key_rings import KeyRing, poll_key_rings
 from rookfl.auth.secret_files import CLUSTER_KEY_FILE, ROLE_SECRETS, Secret, load_key_ring
-from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.records.identifiers import Role
 from rookfl.core.rounds.nodes import Node, create_instance
 from rookfl.node.certificate_reload import PeerCertificate
@@ -214,17 +213,11 @@ async def create_runtime(
         store = EtcdStore(etcd_session, config.etcd_endpoints, config.etcd_prefix, timeout_seconds)
         cleanup.callback(asyncio.create_task(store.choose_endpoints()).cancel)
         cleanup.callback(asyncio.create_task(poll_key_rings(key_rings.values())).cancel)
-        view = ClusterView(store, node, timeout_seconds)
         yield NodeRuntime(
             config,
             key_rings,
-            view,
-            HttpPeerTransport(
-                session,
-                peer_token,
-                _PEER_TIMEOUT_FACTOR * timeout_seconds,
-                lambda: view.snapshot.format_version >= FORMAT_VERSION,
-            ),
+            ClusterView(store, node, timeout_seconds),
+            HttpPeerTransport(session, peer_token, _PEER_TIMEOUT_FACTOR * timeout_seconds),
             store,
             session,
             certificate,

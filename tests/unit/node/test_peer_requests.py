@@ -107,6 +107,10 @@ async def test_checkpoint_that_stops_moving_times_out(monkeypatch, read_size):
             writer.close()
 
 
+async def test_poll_reaches_a_peer_without_websockets():
+    assert await call_peer(GetCandidates("job", 1), 0, timeout_seconds=60) == b"stored"
+
+
 async def test_small_request_times_out():
     with pytest.raises(UnavailableError):
         await call_peer(ReadState(), delay_seconds=60, timeout_seconds=0.1)

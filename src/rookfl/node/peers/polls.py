@@ -30,6 +30,10 @@ _IDLE_SECONDS = 60.0
 _MAX_SILENCE_FRACTION = 1 / 6
 
 
+class UpgradeRefusedError(UnavailableError):
+    """A node of format 5 or a proxy has answered without a WebSocket. No call was sent."""
+
+
 class PollChannel:
     """A cancelled call leaves the connection open."""
 
@@ -82,6 +86,8 @@ class PollChannel:
                 finally:
                     sender.cancel()
                     self._fail_calls(cause)
+        except aiohttp.WSServerHandshakeError as error:
+            self._fail_calls(str(error), UpgradeRefusedError)
         except (aiohttp.ClientError, OSError) as error:
             cause = f"{type(error).__name__} {error}"
         finally:
@@ -102,11 +108,13 @@ class PollChannel:
                 else:
                     reply.set_result(content)
 
-    def _fail_calls(self, cause: str) -> None:
+    def _fail_calls(
+        self, cause: str, error_type: type[UnavailableError] = UnavailableError
+    ) -> None:
         self._silent_since = -math.inf
         for reply in self._replies.values():
             if not reply.done():
-                reply.set_exception(UnavailableError(f"{self._url}: {cause}"))
+                reply.set_exception(error_type(f"{self._url}: {cause}"))
 
 
 async def serve_polls(

@@ -1,8 +1,9 @@
 """Sends requests to peers over HTTP."""
 
 import asyncio
+import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Protocol
 
@@ -11,7 +12,7 @@ import msgspec
 
 from rookfl.auth.key_rings import KeyRing
 from rookfl.node.peers import ContentRequest, PeerRequest, PollRequest
-from rookfl.node.peers.polls import PollChannel
+from rookfl.node.peers.polls import PollChannel, UpgradeRefusedError
 from rookfl.node.send_progress import MonitoredBody
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.messagepack import encode_parts
@@ -22,6 +23,7 @@ PEER_PATH = "/v1/peer"
 BUFFER_SIZE = 4 * 2**20
 
 _MIN_BYTES_PER_SECOND = 2**20
+_UPGRADE_RETRY_SECONDS = 60.0
 
 
 class PeerTransport(Protocol):
@@ -30,24 +32,22 @@ class PeerTransport(Protocol):
 
 
 class HttpPeerTransport:
-    """`has_poll_channels` returns False while a node of format 5 is registered."""
-
     def __init__(
-        self,
-        session: aiohttp.ClientSession,
-        peer_token: KeyRing,
-        timeout_seconds: float,
-        has_poll_channels: Callable[[], bool] = lambda: True,
+        self, session: aiohttp.ClientSession, peer_token: KeyRing, timeout_seconds: float
     ) -> None:
-        self._has_poll_channels = has_poll_channels
+        # By peer URL: the local time until which its polls are ordinary requests.
+        self._refused_until = defaultdict[str, float](float)
         self._channels = defaultdict[str, list[PollChannel]](list)
         self._session = session
         self._peer_token = peer_token
         self._timeout_seconds = timeout_seconds
 
     async def call(self, peer_url: str, request: PeerRequest) -> bytes:
-        if isinstance(request, PollRequest) and self._has_poll_channels():
-            return await self._get_channel(peer_url).call(msgspec.msgpack.encode(request))
+        if isinstance(request, PollRequest) and time.monotonic() >= self._refused_until[peer_url]:
+            try:
+                return await self._get_channel(peer_url).call(msgspec.msgpack.encode(request))
+            except UpgradeRefusedError:
+                self._refused_until[peer_url] = time.monotonic() + _UPGRADE_RETRY_SECONDS
         parts = _encode_request(request)
         size = sum(map(len, parts))
         timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
