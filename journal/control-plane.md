@@ -33,6 +33,7 @@ The state-machine tests lose and reorder events, and an integration test does th
 
 **Not done:** every node still gets every job's records and heads. With 24 jobs that is about 50 events a second, and by a profile of the simulator about 1.5% of a core per node.
 A job's record decodes in 0.64 ms, against 0.02 ms without the search for unknown fields. That is 0.07 s per round on 14 nodes, so it was left.
+It has since become [five times cheaper](many-jobs-at-once.md).
 
 ## Heartbeats
 
@@ -91,6 +92,7 @@ Its floor is 0.06 cores for Raft's own heartbeats, and about 5 ms on three membe
 | The dashboard polls idle nodes each 10 s, and others each 1.5 s; a leader probes its peers only while a job fails | By count, about 200 requests a second fewer with 64 idle aggregators |
 | A node probes other etcd members only if its own takes over 20 ms | About 20 of 161 transactions a second in the first minute of 64 aggregators |
 | Ordinary reads are spaced by four times the delay that etcd's load adds, up to 0.25 s | Bounds the fault test's readers. Its gain was not measured alone. |
+| That spacing grows with the number of callers that share a read | It leaves a single caller as fast as before. Not measured alone. |
 | Heartbeats on a common 0.25 s grid, so that etcd syncs them together | None: 0.560 against 0.563 cores of etcd with 30 aggregators, and 9% fewer syncs |
 | A node's periodic tasks wake together | None above the noise, see the table |
 
