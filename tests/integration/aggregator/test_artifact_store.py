@@ -3,13 +3,18 @@
 import asyncio
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from rookfl.aggregator.downloads import bucket
+from rookfl.aggregator.downloads.cdn import CdnOrigin, FileId
 from rookfl.client import HttpTransport, OperatorClient, RetryableError, decode_quantized
 from rookfl.cluster.local import LocalCluster
+from rookfl.core.records.releases import Release, ReleasedModel
 from rookfl.protocol.cdn import create_file_cipher
 from rookfl.storage.objects import ObjectStore
+from rookfl.storage.state.local_status import LocalStatus
 from rookfl.tensors import compute_digest, decode_tensors
 from testkit.cdn import run_cdn
 from testkit.compilation import compile_nodes
@@ -108,6 +113,41 @@ async def test_failing_store_is_named_and_delays_only_new_releases(job, deployme
     problems = (await operator.get_cluster()).artifact_store_problems
     assert problems.keys() == set(cluster.aggregator_names)
     assert (await operator.withdraw_release(job.job_id, 1)).releases[-1].model is None
+
+
+async def test_only_old_objects_of_this_cluster_without_a_release_expire(s3_url, monkeypatch):
+    monkeypatch.setattr(bucket, "_CHECK_INTERVAL_SECONDS", 0.01)
+    model = ReleasedModel("job", 0, compute_digest(b"model"), 5)
+    node = SimpleNamespace(name="aggregator")
+    job = SimpleNamespace(job_id="job", releases=[Release(1, model)])
+    snapshot = SimpleNamespace(jobs={"job": job}, unreadable_jobs={})
+    snapshot.get_store_aggregators = lambda: {s3_url: [node]}
+    view = SimpleNamespace(node=node, snapshot=snapshot, status=LocalStatus())
+    cdn, store = CdnOrigin(b"key"), ObjectStore(s3_url)
+    released_key, round_key, foreign_key = (
+        f"v1/cdn/files/{origin.format_name(FileId('job', digest))}"
+        for origin, digest in [
+            (cdn, model.digest),
+            (cdn, "0" * 64),
+            (CdnOrigin(b"other"), "0" * 64),
+        ]
+    )
+    for key in (round_key, foreign_key):
+        store.write_object(key, b"content")
+
+    async def load_file(file):
+        return b"model"
+
+    task = asyncio.create_task(bucket.ArtifactBucket(view, cdn, s3_url).run(load_file))
+    try:
+        await wait_until(lambda: store.read_object(released_key))
+        objects = store.list_objects("v1")
+        assert objects.pop(round_key)
+        monkeypatch.setattr(bucket, "_OBJECT_LIFETIME_SECONDS", -10)
+        await wait_until(lambda: store.read_object(round_key) is None)
+        assert store.list_objects("v1") == objects and len(objects) == 2
+    finally:
+        task.cancel()
 
 
 def test_guide_gives_each_client_its_language_from_the_store(

@@ -46,25 +46,27 @@ def test_rendered_pods_train_while_a_pod_changes_its_address(tmp_path, pytestcon
     assert subprocess.run(command, cwd=pytestconfig.rootpath).returncode == 0
 
 
-def render_coordinator_pod(*options):
+def render_pod(*options, name="fl-coordinator"):
     output = subprocess.check_output(["helm", "template", "fl", *CHART_ARGUMENTS, *options])
     items = {(item["kind"], item["metadata"]["name"]): item for item in yaml.safe_load_all(output)}
-    return items["StatefulSet", "fl-coordinator"]["spec"]["template"]
+    return items["StatefulSet", name]["spec"]["template"]
 
 
 def test_changed_values_reach_the_running_pods():
-    [container, _] = render_coordinator_pod("--set=minQuorum=3000")["spec"]["containers"]
+    [container, _] = render_pod("--set=minQuorum=3000")["spec"]["containers"]
     assert "--min-quorum=3000" in container["args"]
-    assert render_coordinator_pod() == render_coordinator_pod()
-    assert render_coordinator_pod("--set=bindAddress=::") != render_coordinator_pod()
+    assert render_pod() == render_pod()
+    assert render_pod("--set=bindAddress=::") != render_pod()
 
 
-def test_pods_get_the_tokens_of_the_inventorys_key_holders(tmp_path):
+def test_pods_get_the_inventorys_key_holder_tokens_and_store(tmp_path):
     holders = {
         f"k{index}": {"holderIndex": index, "host": f"k{index}.test", "publicKeys": [key * 64]}
         for index, key in enumerate("abcd")
     }
     values = {"keyHolders": holders, "enrollmentKeys": ["e" * 64], "requireSecureAggregation": True}
+    values["artifactStore"] = {"url": "s3://bucket/prefix", "secretName": "store"}
+    values["downloadUrl"] = "https://cdn.test"
     (tmp_path / "values.yaml").write_text(yaml.safe_dump(values))
     option = f"--values={tmp_path / 'values.yaml'}"
     command = ["helm", "template", "fl", *CHART_ARGUMENTS, option]
@@ -73,13 +75,24 @@ def test_pods_get_the_tokens_of_the_inventorys_key_holders(tmp_path):
     write_deployment(read_config(tmp_path / "inventory.toml", Inventory), tmp_path / "files")
     config = ClusterDirectory(tmp_path / "files").read_node_config("fl-coordinator-0")
     assert config.require_secure_aggregation
-    items = render_coordinator_pod(option)["spec"]["volumes"][1]["projected"]["sources"][0]
+    items = render_pod(option)["spec"]["volumes"][1]["projected"]["sources"][0]
     paths = {tmp_path / "files" / item["path"] for item in items["secret"]["items"]}
     assert len({holder.token_file for holder in config.key_holders} & paths) == 4
 
+    config = ClusterDirectory(tmp_path / "files").read_node_config("fl-aggregator-0")
+    assert (config.artifact_store.url, config.download_url) == (
+        "s3://bucket/prefix",
+        "https://cdn.test",
+    )
+    for name, expected in [
+        ("fl-aggregator", [{"secretRef": {"name": "store"}}]),
+        ("fl-coordinator", None),
+    ]:
+        assert render_pod(option, name=name)["spec"]["containers"][0].get("envFrom") == expected
+
 
 async def test_pod_mounts_only_its_own_tls_key(tmp_path):
-    pod = render_coordinator_pod("--set=coordinator.tlsSecretName=public")["spec"]
+    pod = render_pod("--set=coordinator.tlsSecretName=public")["spec"]
     [init_container], [container, watch_container] = pod["initContainers"], pod["containers"]
     [volume] = [volume for volume in pod["volumes"] if "emptyDir" not in volume]
     assert volume["name"] not in [mount["name"] for mount in container["volumeMounts"]]
