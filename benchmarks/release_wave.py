@@ -162,15 +162,15 @@ async def measure_wave(follower, wave, executor, process_count, wave_seconds, ro
     median, p99 = np.quantile(read_seconds, [0.5, 0.99], method="higher").round(3).tolist()
     counts = sum((result[1] for result in results), Counter())
     names = "wrong_count", "failed_read_count", "failed_download_count", "downloaded_bytes"
-    round_seconds = statistics.mean(before + after) if during else math.nan
+    round_seconds = statistics.mean(before + after) if after else None
     return {
         "reads_per_second": round(wave.reads_per_second),
         "read_count": len(read_seconds),
         "read_median_seconds": median,
         "read_p99_seconds": p99,
         **{name: counts[name] for name in names},
-        "round_seconds": round(round_seconds, 2),
-        "round_ratio": round(statistics.mean(during or [0]) / round_seconds, 2),
+        "round_seconds": round_seconds and round(round_seconds, 2),
+        "round_ratio": round_seconds and round(statistics.mean(during) / round_seconds, 2),
         "has_stalled": follower.has_stalled,
     }
 

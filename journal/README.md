@@ -68,6 +68,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [evaluation-rounds](evaluation-rounds.md): Evaluation as a round of the training job
 - [evaluation-weights](evaluation-weights.md): Whom an evaluation represents
 - [releases](releases.md): Releases, gates and the webhook
+- [release-routing](release-routing.md): One job name for every language's release, and numbers that rise with the route
+- [release-artifacts](release-artifacts.md): Artifacts, the 8-bit copy and the signature
+- [artifact-store](artifact-store.md): A bucket as the CDN's origin, leaving a slow CDN, and the release wave
 - [release-provenance](release-provenance.md): Releases: a gate or an audited skip, recorded provenance, and recorded targeting
 - [gate-groups](gate-groups.md): A gate for every large group
 - [fleet-sample](fleet-sample.md): The fleet sample: one stored summary instead of replicated memory

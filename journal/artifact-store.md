@@ -23,3 +23,16 @@ With a stalled store, `store.conf` costs the first request for each file 1 s. No
 
 A client could not tell a trickling CDN from a slow link, and stayed. It now leaves a body that delivers under 96 KiB in 3 s, which is a quarter of the slowest simulated link.
 A mistake costs little, because an aggregator continues at the same offset. A rule on the remaining time would have sent every slow phone's 8 MB to the aggregators. A CDN just above that rate is still kept.
+
+## The release wave
+
+`python -m benchmarks.release_wave --cdn --wave-seconds 35 --rounds 2 --timeout-seconds 60` at 6bec307b, with the main job and the scenario of `production --small-fleet`, on an idle 32-core EPYC. Servers, phones and readers share those cores, and there is no bucket.
+
+| Reads a second | Median read | 99th percentile | Wrong | Failed | `round_ratio` |
+|---|---|---|---|---|---|
+| 1,467, the default for 32 cores | 0.50, 0.21, 0.20 s | 3.37, 0.40, 0.39 s | 0 | 0 | none, 0.92, 0.70 |
+| 3,300 | 14, 4.3, 14 s | 36, 12, 27 s | 0 | 0, 12, 0 | none |
+
+All six runs are invalid, since the simulator was 97 to 100% busy. In four, the job published nothing for 60 s before the wave began, so they have no ratio, and the other two compare with disturbed rounds.
+`production --cdn` saturated the simulator at that commit too, through its reads of the CDN's rate, which b506e2a7 reduced. Whether overloaded simulated phones also left the CDN as slow was not checked.
+The readers verify signatures and decrypt 390 MB a second at the higher rate, so those rows do not show the servers' limit.

@@ -33,3 +33,16 @@ The copy's baseline is the served release's copy if it has one, and otherwise it
 
 The text has no release number, since a device's number [depends on its route](release-routing.md). So the signature proves the origin of the files, and not that they are current.
 Clients rebuild the text from the fields that they use, so no second copy of the digests can disagree. Without a pinned key they check nothing: a key from the same reply would prove nothing.
+
+## Times
+
+`python -m experiments.release_times`, with three coordinators on two cores of a busy machine, one run each. The release takes, in seconds:
+
+| Artifact | HTTP | SDK | CLI | SDK with a store | Download, from a cold aggregator |
+|---|---|---|---|---|---|
+| 1 KiB | 0.13 | 0.10 | 0.95 | 0.14 | 0.01 to 0.03 |
+| 8 MiB | 0.24 | 0.20 | 1.08 | 0.54 | 0.11 to 0.14 |
+| 256 MiB | 3.35 | 3.42 | 4.65 | 13.5 | 2.8 to 4.1 |
+
+The worst gap was the release command, which at first wrote each upload to every coordinator again: 256 MiB took 5.8 to 7.5 s, and 12 to 19 s with a store. It now only renews the files' times.
+The CLI's second is its start. With a store, the same two cores also encrypt, upload, read back and run SeaweedFS.

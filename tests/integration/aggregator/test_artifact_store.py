@@ -123,13 +123,13 @@ async def test_only_old_objects_of_this_cluster_without_a_release_expire(s3_url,
     snapshot = SimpleNamespace(jobs={"job": job}, unreadable_jobs={})
     snapshot.get_store_aggregators = lambda: {s3_url: [node]}
     view = SimpleNamespace(node=node, snapshot=snapshot, status=LocalStatus())
-    cdn, store = CdnOrigin(b"key"), ObjectStore(s3_url)
+    cdn, other_cdn, store = CdnOrigin(b"key"), CdnOrigin(b"other"), ObjectStore(s3_url)
     released_key, round_key, foreign_key = (
         f"v1/cdn/files/{origin.format_name(FileId('job', digest))}"
         for origin, digest in [
             (cdn, model.digest),
             (cdn, "0" * 64),
-            (CdnOrigin(b"other"), "0" * 64),
+            (other_cdn, "0" * 64),
         ]
     )
     for key in (round_key, foreign_key):
