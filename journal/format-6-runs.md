@@ -6,6 +6,8 @@ These are the default arms of `benchmarks.generality --rounds 180 --arms '' --om
 Only `run_arm` was called, except for d4def0b on seed 8821, because the centralized baselines take about half of the time and are equal for both versions.
 Format 6 is commit 53a68a4d, or 74cea65b for 24 cases of seed 8821 that start at chance level, whose steps the commits between them do not change. Later changes to rounds with a weight quorum were not run.
 
+`python -m benchmarks.generality.regression DIRECTORY` repeats those runs against the table's d4def0b column, and resumes from the finished cases in `DIRECTORY`.
+
 | Seed | Mean change against d4def0b | Over 0.5 points worse | Over 0.5 points better |
 |---|---|---|---|
 | 8821, on which the optimizer was tuned | +0.08 | None of 65. The worst is `slow-text-3-residual`, with -0.48. | `pretrained-3-transformer` +2.88, `heavy-typists-2-transformer` +1.22 |

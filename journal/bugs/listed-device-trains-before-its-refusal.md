@@ -70,5 +70,11 @@ The test's phones ignore `is_summed`, so a fleet that has no quorum without them
 After its fix, the command above ran once on six cores, at a load average of 40 to 60, and had 0 violations. It had five rollback commands and 29 refusals as repeated, and its longest gap
 was 57.3 s, of which the checker excused enough. The failures above predate masked checks, so that fix does not explain the pass, and the bug stays open.
 
+**Third fix: installed apps decline too.** They ignore `is_summed`, but check before the download that the training settings equal the signed descriptor's. So such an assignment has the further setting
+`device_is_in_earlier_sum`. The Python client of d4def0b accepted an ordinary assignment of a real cluster, and declined that one. Its Kotlin client has the same check, and was not run.
+An invalid `slice_index` would have worked too, but the fault test's phones use it, and they must keep uploading to exercise the key holders' refusal.
+
+No released client now trains in vain after a rollback, unless the earlier sum is one that the search misses. The test's phones skip both checks, so this fix cannot change P18.
+
 The tests are `test_device_of_an_earlier_sum_does_not_train`, `test_device_of_an_earlier_sum_displaces_no_other` and `test_summed_candidates.py`.
-`test_equal_list_cannot_isolate_the_device_whose_data_changed` also covers an app that ignores the field.
+`test_equal_list_cannot_isolate_the_device_whose_data_changed` also covers an app that ignores the field and the setting.
