@@ -24,6 +24,8 @@ async def test_weight_decay_is_fitted_to_a_coarse_download(cluster, transport, e
         copy = decode_quantized(await device.client.download_model(device.assignment.download))
         delta = np.float32(-1e-3) * copy["table"]
         delta[:20] += generator.normal(0.01, 0.01, (20, 32))
+        # An unused row is unamplified with either copy, but a rare row's gradient needs the fit.
+        delta[20:40] += generator.normal(0, 3e-4, (20, 32))
         body, update_id = encode_tensors({"table": delta}), secrets.token_hex(16)
         sent_updates[update_id] = describe_upload(1, body)
         await device.client.upload_update(device.assignment, body, 1, update_id)
