@@ -43,6 +43,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [weight-quorum](weight-quorum.md): A quorum of weight
 - [interruption-rates](interruption-rates.md): Devices report how often they are interrupted
 - [direction-classes](direction-classes.md): Groups by the direction of a delta
+- [mixed-direction-classes](mixed-direction-classes.md): Light writers in a class of heavy ones
 - [target-mix](target-mix.md): The target mix: a bounded boost for small locales
 - [cold-start](cold-start.md): The first rounds of a job
 - [drift](drift.md): Drift correction: a step budget and a proximal term
@@ -210,7 +211,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
-- [few-heavy-writers-miss-one-version](bugs/few-heavy-writers-miss-one-version.md): With few heavy writers, a single version can be over 3 points behind
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 
 ## Limits
@@ -343,6 +343,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fetch-changes-output-permissions](bugs/fetch-changes-output-permissions.md): A fetch changed the owner and mode of an existing file
 - [fetch-truncates-output-file](bugs/fetch-truncates-output-file.md): A failed `job fetch` or `backup fetch` destroyed the existing output file
 - [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
+- [few-heavy-writers-miss-one-version](bugs/few-heavy-writers-miss-one-version.md): With few heavy writers, a single version can be over 3 points behind
 - [first-progress-file-hides-lost-blobs](bugs/first-progress-file-hides-lost-blobs.md): A job's first progress file could cover blobs that were lost
 - [flagged-model-is-released-without-gate](bugs/flagged-model-is-released-without-gate.md): A flagged model is released without a gate
 - [flagged-release-blocks-job-deletion](bugs/flagged-release-blocks-job-deletion.md): A flagged earlier release prevents the deletion of its model's job

@@ -34,3 +34,13 @@ The miss itself did not recur in the first row, whose code had other small chang
 The fit uses the mix of the two that gives them their share of the text, or the nearer end. Those fleets now get 54% to 56%, with pure classes as before, and with mixed ones 56% instead of 53%.
 
 A device's own count still does not enter its weight, and the weight limit is unchanged. The effective sample size of this population falls from about 880 to 750. Formats 4 and 5 keep their fit.
+
+## Result
+
+At commit 3691c624, whose optimizer also publishes the average by default, one run each:
+
+| Population | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `few-heavy-writers` | 1.95, 2.10 | 1.41, 1.70 | 1.79, 2.18 |
+
+Seed 1 is a point worse than in the table above, and no run has separated the causes. No generated case has run with this rule yet.
