@@ -80,3 +80,33 @@ The servers used 203 CPU-seconds per round on these machines, of which 63 were t
 The close, the checkpoints, the downloads and the optimizer have changed since. **Did the waits across regions go, and what is largest now?** Loopback has none of them.
 The same machines answer two questions that saturate one: whether a second fleet of 800,000 that arrives within 60 s delays the rounds, which needs five more simulator machines,
 and whether the 8 MB LSTM reaches its target, which needs about 300 CPU-seconds of training per round.
+
+## The second run
+
+One verified run at d2808329, on other machines of the same types, took **159 s**: 11.4 s and 16 rounds of 9.2 s. Its limit is 88 s: the phones' own 97th percentile was 3.7 s.
+
+| Phase, in rounds 3 to 16 | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| Assigned | 0.50 | 1.32 | 3.16 | 1.84 |
+| Downloaded | 1.78 | 2.48 | 5.19 | 2.71 |
+| Uploaded | 3.76 | 4.46 | 6.23 | 1.77 |
+| Closed | | | 6.92 | |
+| Last checkpoint committed | 7.42 | 8.12 | 8.30 | 0.18 |
+| Version derived | 8.71 | 8.78 | 8.83 | 0.05 |
+| The next round is open | | | 9.38 | |
+
+The last tenth now had slower links (20 against 32 Mbit/s). 3,000 phones had uploaded at 4.3 s, but the leader saw that quorum committed only at 6.0 s. The servers used 141 CPU-seconds per round.
+
+**A run before it was lost to my own setup, which found a bug.** I added the network's delay after the nodes had started. The aggregators took the lasting rise of their round trips for a queue,
+limited prefetches to 2 MB/s, and so got no ready reports. Round 1 opened after 37 s, and round 4 had no budget and took 79 s. A route change would do the same ([link-pings](link-pings.md)).
+
+**The storm** was in the second half of that run, at 71e39f76, and was not verified. 800,000 new phones arrived within 60 s, and left at once 30 s later. Rounds took 9.5 to 12.3 s, against 8.5 to 11.2 in the ten before.
+272,000 of the new fleet's 980,000 check-ins failed, since the 12 selectors refused their handshakes. After the departure one attempt was abandoned with 1,818 updates, and two versions were 31.2 s apart.
+
+**The 8 MB LSTM** ran once at d2808329 with the [earlier scenario](large-lstm.md#the-runs), and was not verified. It had 13.1 at version 10 (120 s), 14.6 at 20 (223 s) and 15.5 at 32 (382 s), where I stopped it.
+The target is 15.9, so **it misses 360 s.** An earlier build had 15.1 at version 20 and 15.7 at 32, after 508 s: today's shorter rounds are worth less each.
+
+## The third question
+
+On 32 cores, 24 jobs with a sixth of their cohorts already fill the machine, since servers and phones share it. **Does the whole target hold: 39,000 invited, nine aggregator machines and the loss of a region?**
+That needs the target's machines, with coordinators of 8 cores, and 22 more simulator machines for the 23 other languages.
