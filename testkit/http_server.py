@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import os
 import socket
 import ssl
 import tempfile
@@ -14,8 +15,8 @@ from rookfl.http_server.connections import ConnectionTable
 from rookfl.http_server.server import serve_requests
 from rookfl.node.config import ListenerConfig, TlsConfig
 
-# Clients bind to 127.0.0.1, so none takes a port of this address between the probe and the bind.
-HOST = "127.77.0.1"
+# Each process has its own, so no other takes a port between the probe and the bind.
+HOST = f"127.78.{os.getpid() // 256 % 256}.{os.getpid() % 256}"
 
 
 @functools.cache

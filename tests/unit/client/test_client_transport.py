@@ -228,7 +228,9 @@ async def test_connection_is_reused_until_the_server_closes_it(create_transport)
 
 
 @pytest.mark.parametrize(
-    ("is_trusted", "certified_host"), [(True, HOST), (False, HOST), (True, "127.77.0.2")]
+    ("is_trusted", "certified_host"),
+    [(True, HOST), (False, HOST), (True, "127.77.0.2")],
+    ids=["valid", "untrusted", "other host"],
 )
 async def test_certificate_must_be_trusted_and_name_the_host(
     create_transport, is_trusted, certified_host, tmp_path, monkeypatch
