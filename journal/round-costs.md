@@ -38,6 +38,9 @@ Each aggregator encrypts and decrypts 20 MB for it on an event loop that is half
 With 32 MB, two coordinators and three aggregators on four busy cores, three gaps took 3.2 to 3.6 s: sum 0.4 to 0.7, optimizer 2.2, store 0.3 to 0.6. **The goal of 2 s is missed** there, and so is 1.5 s across regions.
 The optimizer alone takes 0.5 s on [four cores of its own](optimizer-threads.md).
 
+**A new leader's first plan could wait 6 s.** It read the unpublished model for its sizes before that was on a disk, and so asked the dead leader. The lost-site test showed this race once the commits' times had changed.
+It now reads the published model.
+
 ## The opening
 
 All downloads of a round start at once, and waited 1.3 s. About half of the phones hold little text and have time to spare, so they are now assigned up to 2 s later, and keep half of that time.

@@ -127,8 +127,8 @@ class BudgetPlanner:
 
     async def _load_sizes(self, job: Job) -> tuple[int, int, int]:
         if self._sizes is None or self._sizes[0] != job.config:
-            digest = job.latest.model_digest
-            blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])
-            sizes = await asyncio.to_thread(estimate_transfer_sizes, job.config, blobs[digest])
+            # An early plan's `job.latest` may be on no disk yet.
+            content = await self._replicator.read_published_model(job.job_id)
+            sizes = await asyncio.to_thread(estimate_transfer_sizes, job.config, content)
             self._sizes = job.config, sizes
         return self._sizes[1]

@@ -109,6 +109,10 @@ class BlobReplicator:
 
         return dict(await call_all(read_item, list(digests)))
 
+    async def read_published_model(self, job_id: str) -> bytes:
+        record = self._view.snapshot.get_job(job_id).latest
+        return (await self.read_blobs(job_id, record, [record.model_digest]))[record.model_digest]
+
     async def fetch_blob(self, blob_id: BlobId) -> bytes:
         others = self._view.snapshot.rank_coordinators(blob_id.job_id)
         others = [node for node in others if node != self._view.node]
