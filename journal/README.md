@@ -140,6 +140,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [job-priority](job-priority.md): Priority when cores are short: wait between rounds
 - [increments](increments.md): Fewer checkpoints, and uploads instead of a sum
 - [upload-cost](upload-cost.md): The cost of adding an upload
+- [member-cost](member-cost.md): What an invited member costs, against its floor
 - [placement](placement.md): Placing work by capacity, and setting nodes aside
 - [link-pings](link-pings.md): Continuous pings, and prefetches on a full link
 

@@ -40,7 +40,7 @@ variant, so it shows only a direction. The figure is the process's whole CPU tim
 - **Invitations.** Each transaction is a Raft write on three members. A stream of replies that name a prefetch now
   shares the heartbeats' transactions, after a burst of 8. Assignments still wait for at most 50 ms.
 - **The block cache** can be set only in the environment, so `rookfl aggregator` executes itself again once. It
-  cost about 30 MB per process.
+  cost about 30 MB per process. [It is smaller now](member-cost.md).
 
 ## Whole rounds: no gain
 

@@ -76,7 +76,7 @@ The first and the last row, less the generators, took the simulator from 1.04 to
 
 | Left out | Gain | Why |
 |---|---|---|
-| Sleep the whole loop for 15 ms | 10%: 3.14, 3.02 against 3.48, 3.40 | A phone's clock cannot omit the delay of a handshake or of an assignment, so every round would be longer. |
+| Sleep the whole loop for 15 ms | 10%: 3.14, 3.02 against 3.48, 3.40 | A phone's clock cannot omit the delay of a handshake or of an assignment, so every round would be longer. [A busy process now does this](member-cost.md). |
 | Add a response's half round trip to the next sleep | 4%: 3.28, 3.34 | The SDK times its budget on the monotonic clock, and would plan less work. |
 | Trust a certificate that was verified before | About 3%, by calculation | A phone would no longer do what a real one does. |
 | Offer no P-384 key share | Up to 0.3 of a handshake's 0.8 ms | The test machines' OpenSSL policy adds it, and the simulator keeps that policy. Their nginx costs a phone still more. |

@@ -68,12 +68,12 @@ async def test_old_cycle_is_collected_without_allocations(monkeypatch):
 @pytest.mark.parametrize(
     ("tunables", "expected_starts"),
     [
-        ("", ["", "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=20000"]),
+        ("", ["", "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=300"]),
         (
             "glibc.malloc.arena_max=2",
             [
                 "glibc.malloc.arena_max=2",
-                "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=20000:glibc.malloc.arena_max=2",
+                "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=300:glibc.malloc.arena_max=2",
             ],
         ),
         ("glibc.malloc.tcache_count=7", ["glibc.malloc.tcache_count=7"]),

@@ -19,7 +19,7 @@ _MIN_MAPPED_SIZE = 4 * 2**20
 # About what the derivation of a 32 MB model frees.
 _MAX_RETAINED_SIZE = 2**30
 # Freed blocks of each small size that a thread keeps. The default is 7.
-_CACHE_TUNABLE, _CACHED_BLOCK_COUNT = "glibc.malloc.tcache_count", 20_000
+_CACHE_TUNABLE, _CACHED_BLOCK_COUNT = "glibc.malloc.tcache_count", 300
 # The heap asks for transparent huge pages. A glibc before 2.35 ignores it.
 _HUGE_PAGE_SETTING = "glibc.malloc.hugetlb=1"
 # The entry of getauxval(3) that is set if the executable has capabilities or is setuid.
