@@ -42,5 +42,6 @@ At commit 3691c624, whose optimizer also publishes the average by default, one r
 | Population | Seed 1 | Seed 2 | Seed 3 |
 |---|---|---|---|
 | `few-heavy-writers` | 1.95, 2.10 | 1.41, 1.70 | 1.79, 2.18 |
+| `overlapping-speeds`, its first two seeds at 7a60f1c7 | 1.47, 1.59 | 1.53, 1.64 | 0.61, 0.79 |
 
 Seed 1 is a point worse than in the table above, and no run has separated the causes. No generated case has run with this rule yet.
