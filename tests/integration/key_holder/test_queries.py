@@ -17,7 +17,7 @@ from testkit.device_process import enroll_processes, read_events, start_device_p
 from testkit.guides import run_guide
 from testkit.job_configs import create_job_config
 from testkit.jobs import Device, Job, decode_values, enroll_device, send_request
-from testkit.operations import run_command
+from testkit.operations import delete_job, run_command
 from testkit.secure_jobs import MODEL, create_secure_config
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.programs import build_kotlin_client
@@ -127,6 +127,16 @@ async def test_histogram_from_the_command_line_counts_a_device_once(job):
         await job.operator.update_config(job.job_id, {"query": {"categories": ["c"]}})
 
 
+async def test_restored_query_without_its_last_round_is_stopped(job, tmp_path):
+    await create_query(job, 1, "heavy-hitters")
+    await answer_round(job, 1, [WORDS])
+    await run_command(job, "backup", "create", tmp_path / "backup")
+    await delete_job(job)
+    await run_command(job, "backup", "restore", tmp_path / "backup", job.job_id)
+    with pytest.raises(RefusalError, match="it is stopped, and its last round was never published"):
+        await job.operator.get_query_result(job.job_id, WAIT_TIMEOUT_SECONDS)
+
+
 async def test_blocking_and_persistent_clients_answer_a_mean(job, cluster, transport, tmp_path):
     await create_query(job, 1, "mean", bounds=(0, 10))
     token, secure = enroll_device(cluster, f"{job.job_id}-blocking")
@@ -180,6 +190,12 @@ async def test_vocabulary_files_remap_a_source_and_the_model_records_the_list(jo
     for _ in range(2):
         assert await create_child("child", job.job_id, **files) == [5, 3, 1]
     assert await create_child("grandchild", "child", vocabulary_file="other") == [1]
+    await job.operator.release_version("child", 0, skip_gate=True)
+    client = Device(Job(job.cluster, job.transport, "child"), "reader").client
+    assert (
+        await client.download_model((await client.get_release()).artifacts["vocabulary"])
+        == b"b\n<i>\na\n"
+    )
     (tmp_path / "new").write_text("a\nb\nc\n")
     with pytest.raises(RefusalError, match="exists with another vocabulary"):
         await create_child("child", job.job_id, **files)

@@ -256,9 +256,10 @@ class OperatorClient(VersionMethods, AdministrationMethods):
 
     async def get_query_result(self, job_id: str, wait_seconds: float = 0) -> QueryResult:
         """Raises `RefusalError`, with the reason, if there is no result after `wait_seconds`."""
-        if wait_seconds and (query := (await self.get_job(job_id)).config.query):
-            with contextlib.suppress(TimeoutError):
-                await self.wait_for_version(job_id, len(query.stages), wait_seconds)
+        with contextlib.suppress(TimeoutError):
+            async with self._report_obstacles(job_id, wait_seconds, is_training=True):
+                while wait_seconds and _is_running_query(await self.get_job(job_id)):  # noqa: ASYNC110
+                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         return await self._get_message(format_job_path(wire.QUERY_RESULT_PATH, job_id), QueryResult)
 
     async def list_rounds(
@@ -296,6 +297,10 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         if job.latest.version == version:
             return job.latest
         return await self.get_version(job_id, version)
+
+
+def _is_running_query(job: JobStatus) -> bool:
+    return job.config.query is not None and not job.is_finished
 
 
 def _describe_obstacle(job: JobStatus, is_training: bool) -> str:

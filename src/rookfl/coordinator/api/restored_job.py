@@ -86,6 +86,8 @@ def plan_restore(
             job, is_stopped = structs.replace(job, is_privacy_state_erased=True), True
         if not is_last:
             account, is_stopped = close_account(budget, account), True
+        # The restore's version has no optimizer state, in which a query keeps its earlier sums.
+        is_stopped |= bool(job.config.query and 0 < account.spent_round_count < budget.round_count)
         is_stopped = is_stopped or not _has_saved_key(job_id, restore, cluster_key_id)
     needed_versions = list_needed_versions(get_guard_state(job))
     if not all(n <= saved.version and job.retained.has_model(n) for n in needed_versions):

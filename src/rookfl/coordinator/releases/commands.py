@@ -15,6 +15,7 @@ from rookfl.coordinator.evaluations.models import check_model_exists, read_usabl
 from rookfl.coordinator.releases.artifacts import (
     UPLOAD_LIFETIME_SECONDS,
     renew_artifact,
+    store_artifact,
     store_quantized_copy,
     wait_for_stores,
 )
@@ -50,8 +51,11 @@ from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.serialization.config_files import ConfigError
-from rookfl.tensors import compute_digest
+from rookfl.tensors import compute_digest, get_metadata
 from rookfl.tensors.control_variates import remove_controls
+from rookfl.tensors.vocabulary import VOCABULARY_KEY
+
+_VOCABULARY_NAME = "vocabulary"
 
 
 class ReleaseCommands:
@@ -172,7 +176,11 @@ class ReleaseCommands:
     ) -> tuple[Release, VersionRecord]:
         """Check and describe what no concurrent command can change."""
         origin = source.config.source
-        is_extension = bool(origin and origin.job_id == job.job_id and origin.new_vocabulary_size)
+        is_extension = bool(
+            origin
+            and origin.job_id == job.job_id
+            and (origin.new_vocabulary_size or origin.vocabulary_file)
+        )
         allows_other_shapes = is_extension or not request.skip_gate
         record, has_other_shapes = await read_usable_version(
             self._replicator, job, source, request.version, allows_other_shapes=allows_other_shapes
@@ -196,7 +204,11 @@ class ReleaseCommands:
     async def _add_artifacts(
         self, job: Job, source: Job, record: VersionRecord, draft: Release, request: NewRelease
     ) -> Release:
-        if not (request.artifacts or request.has_quantized_copy):
+        model = await self._replicator.read_blob(
+            source.create_blob_id(record.version, record.model_digest)
+        )
+        words = get_metadata(model).get(VOCABULARY_KEY, "").encode()
+        if not (request.artifacts or request.has_quantized_copy or words):
             return draft
         # An earlier node would drop them from the record, and delete their blobs.
         check_upgraded(self._view.snapshot)
@@ -204,6 +216,10 @@ class ReleaseCommands:
             name: await renew_artifact(self._replicator, job, name, digest)
             for name, digest in request.artifacts.items()
         }
+        if words and _VOCABULARY_NAME not in files:
+            files[_VOCABULARY_NAME] = await store_artifact(
+                self._replicator, job, compute_digest(words), words
+            )
         if request.has_quantized_copy:
             copy = await store_quantized_copy(self._replicator, job, source, record)
             files[releases.QUANTIZED_ARTIFACT_NAME] = copy

@@ -4,14 +4,15 @@ A beam search extends each bucket's prefixes by one byte at a time, and the buck
 complete word. Only exactly rounded operations are used, so every machine finds the same words.
 """
 
-import contextlib
 from collections.abc import Collection, Sequence
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from rookfl.core.optimizers.threads import map_in_threads
 from rookfl.core.records.queries import QueryState
 from rookfl.core.secure import answers
 from rookfl.core.secure.answers import BUCKET_COUNT, compute_bucket, iterate_spelling
@@ -59,22 +60,14 @@ def find_words(
     `strengths` has each bucket's value in the stage "locate".
     """
     words, candidates = list(state.words), dict[str, float]()
-    is_selected = np.array([item.is_selected for item in sums])
-    round_indices = np.array([item.round_index for item in sums])
-    best_word = np.zeros(state.query.max_word_size, np.uint8)
-    buckets = np.flatnonzero(is_selected.any(axis=0)).tolist()
+    buckets = np.flatnonzero(np.any([item.is_selected for item in sums], axis=0)).tolist()
     solved = {compute_bucket(state.seed, word.encode()) for word in words}
     for _ in range(_MAX_PASS_COUNT):
         residuals = np.array([_compute_residual(state.seed, item, words) for item in sums])
-        prior, known, candidates = _learn_byte_pairs(words), set(words), {}
-        for bucket in [bucket for bucket in buckets if bucket not in solved]:
-            limit = _LIMIT_DEVIATION_COUNT + _LIMIT_STRENGTH_SHARE * max(0.0, strengths[bucket])
-            rows = np.flatnonzero(is_selected[:, bucket])
-            arguments = residuals, rows, round_indices, limit, prior, best_word
-            score, size = _search_bucket(state.seed, bucket, *arguments)
-            with contextlib.suppress(UnicodeDecodeError):
-                if size and (word := best_word[:size].tobytes().decode()) not in known:
-                    candidates[word] = score
+        search = partial(_find_word, state, sums, strengths, residuals, _learn_byte_pairs(words))
+        known, searched = set(words), [bucket for bucket in buckets if bucket not in solved]
+        found = filter(None, map_in_threads(search, searched, len(searched) * _BEAM_WIDTH * 256))
+        candidates = {word: score for word, score in found if word not in known}
         confident = [word for word, score in candidates.items() if score >= _CONFIDENT_SCORE]
         words += sorted(confident, key=lambda word: -candidates[word])
         if not confident:
@@ -84,6 +77,26 @@ def find_words(
         solved -= {compute_bucket(state.seed, word.encode()) for word in confident}
     others = [word for word, score in candidates.items() if score < _CONFIDENT_SCORE]
     return words, sorted(others, key=lambda word: -candidates[word])
+
+
+def _find_word(
+    state: QueryState,
+    sums: Sequence[SpelledSum],
+    strengths: Values,
+    residuals: Values,
+    prior: Values,
+    bucket: int,
+) -> tuple[str, float] | None:
+    limit = _LIMIT_DEVIATION_COUNT + _LIMIT_STRENGTH_SHARE * max(0.0, strengths[bucket])
+    rows = np.flatnonzero([item.is_selected[bucket] for item in sums])
+    round_indices = np.array([item.round_index for item in sums])
+    word = np.zeros(state.query.max_word_size, np.uint8)
+    arguments = residuals, rows, round_indices, limit, prior, word
+    score, size = _search_bucket(state.seed, bucket, *arguments)
+    try:
+        return (word[:size].tobytes().decode(), score) if size else None
+    except UnicodeDecodeError:
+        return None
 
 
 def _compute_residual(seed: int, spelled: SpelledSum, words: Collection[str]) -> Values:

@@ -214,7 +214,10 @@ class Scheduler:
                 return
             if not participation or participation.round_key != (reply.job_id, reply.round_id):
                 try:
-                    size_ratio = await self._context.fetch_size_ratio(reply, create_client)
+                    # A query's transfers do not grow with the emulated model.
+                    size_ratio = 1.0
+                    if reply.job_id not in self._target.query_names:
+                        size_ratio = await self._context.fetch_size_ratio(reply, create_client)
                 except RetryableError:
                     continue
                 participation = Participation(

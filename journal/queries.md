@@ -1,0 +1,91 @@
+# Federated queries
+
+## Problem
+
+A model predicts only the words of its vocabulary, and nothing could learn which are missing. A count sketch that was disguised as a model found 18 of the top 50 words, and only from a list of candidates.
+The goal: at epsilon 1 and delta 1e-8, with 200,000 phones, 5 minutes and 100 KB per phone, a recall of 0.9 for the 100 most widely held unknown words, and a precision of 0.95.
+
+## A query is a job
+
+| Option, compared by reasoning | Verdict |
+|---|---|
+| A queue in a training job, like evaluations | It would need its own targeting, budget, storage, backup and verification, and a masked round inside a plain job. About 100 files know of evaluations. |
+| **A job whose model is the query's state** | Chosen. A round publishes the next state as a version. Key holders need no change, and aggregators only turn the prefetch off. |
+
+The job ID is the name that an app allows and for which key holders keep a budget. `select_arithmetic` gives a query its plan and derivation, so `rookfl verify` repeats the search for words from the stored sums.
+No query is exact: nobody asked for one, and it would reveal rare words. A first round has no dropout history, so a histogram or a mean spends one round on measuring it.
+
+## Finding words
+
+A sum has a noise of 7.7 device norms, and at most 65,536 invitations. In the built-in corpus a phone has 14 unknown words, and a typical holder of one has over 20. The vocabulary is that corpus's 2,000 most
+common words, so the rest are nearly equally common: 0.42% of the phones hold the first, 0.37% the 100th and 0.24% the 1,000th. One round measures a top word at 4 standard deviations. Skewed dropout
+leaves a tenth of those words with under a quarter of their holders, and so under 2.
+
+`python -m experiments.heavy_hitter_methods`, with 325,000 invitations, gives these recalls in three seeds:
+
+| Method | Skewed dropout | Even dropout | Verdict |
+|---|---|---|---|
+| Invertible Bloom lookup table, sampled to 100 KB | 0 | 0 | It needs exact sums. Servers read about 850 words that under 0.005% of the phones hold. |
+| Prefix tree, 12 rounds of 1 letter | 0.53, 0.45, 0.44 | EVEN1 | Each round has too few phones. |
+| Prefix tree, 6 rounds of 2 letters | 0.62, 0.64, 0.65 | EVEN2 | See below. |
+| Prefix tree, 5 rounds of 3 letters | 0.52, 0.63, 0.51 | EVEN3 | More children need a higher threshold. |
+| **Hash, then spell** | 0.62, 0.61, 0.61 | EVEN0 | Chosen |
+
+The trees' figures are upper bounds. They know an alphabet of 40 letters, and their vectors have any length: the 2-letter tree would need millions of values, where 100 KB hold 32,000.
+It also ends at 11 letters, and any UTF-8 word of 24 bytes would need 13 rounds.
+
+The chosen method has five rounds for any length and script:
+
+1. **Locate.** A histogram of the words' hashes gives the common buckets.
+2. **Spell,** three times. For each word in those buckets, a device adds ±1 per byte, at an index that is hashed from the bucket and the earlier bytes. A beam search follows the bytes, and the bucket's hash
+   confirms the end. Found words are subtracted, train a model of byte pairs for the next pass, and free their buckets' share of the devices' norm.
+3. **Count.** A histogram of the candidates, from new devices, gives the estimates and removes wrong spellings.
+
+What each step of the tuning did, in one or two seeds with skewed dropout:
+
+| Variant | Recall |
+|---|---|
+| Two rounds locate, and two spell 2,000 buckets | 0.03 |
+| The same with 600 buckets | 0.37 |
+| One round locates, and three spell 400, 800, 1,200 or 1,600 buckets | 0.53, 0.65, 0.51, 0.01 |
+| The buckets above 3.6 standard deviations, about 880, with weights in the count | 0.36 |
+| The same, with a penalty for a word that is not the best of its length | 0.69 and 0.58 |
+
+I first asked for as many buckets as possible. Their words interfere, and the search fails abruptly. I also took a high score with the right hash for proof, but a true prefix with a wrong end has both:
+two thirds of the "confident" words were wrong, and spoiled the subtraction.
+
+Only the count has dropout weights, capped at 1.5 times the mean. In the search they would lower the fast phones' signal and raise nobody's.
+
+## The privacy argument
+
+**Claim.** Fix which devices answer in which rounds, and their weights. Replacing one device's values by none changes all that servers, operators and other devices see by at most (epsilon, delta).
+It holds against all servers with any one key holder if the holders list the job ID in `job_budgets`. Otherwise servers must ask for the noise, as in [training](holder-noise-review.md).
+
+| Step | Where to check it |
+|---|---|
+| 1. For any state and values, a device's vector has a norm of at most 1. A mean has two values of at most 1/√2, a histogram's sum to 1, and words are divided by their norm after all collisions. | `create_vector`, `AnswerEncoder.kt`, `test_no_values_exceed_the_norm_that_the_noise_covers` |
+| 2. Its words are that times at most `unit`, rounded toward 0. It refuses a `max_norm` below `unit + 1`, which covers floating-point errors, and a weight above `max_weight`. | `encode_answer`, `decode_answer_plan` |
+| 3. Nothing else that it sends depends on its values. The report has a fixed size, no tail and an example count of 1, also without values. Long words are dropped silently. | `create_answer` |
+| 4. Each pair of holders adds discrete Gaussian noise of `noise_multiplier × max_norm` to every value, read from the descriptor that the device's envelopes bind. Servers get no sum without it. | `draw_noise`, `get_max_norm`, unchanged |
+| 5. The sums use the series `evaluation` of an exclusive budget: independent noise, and a device in at most one sum of the job ID, also if that sum is lost. The holders enforce both. | `describe_attempt`, `create_noise_budget`, `budget_ledger.py` |
+| 6. One such sum has the whole (epsilon, delta), by OpenDP. Each device is in one, so all rounds compose in parallel, although each question depends on earlier sums. | `test_all_rounds_together_have_the_budget` |
+| 7. Buckets, candidates, results and the stored state are functions of noised sums. The weights follow from strata and completions. | `advance_state`, `derive_query_plan` |
+| 8. The question is in the model, whose digest the holders sign, and a device reads no copy of it. Step 1 does not even need an honest question. | `_verify_descriptor` |
+
+**Rare words.** A string that k devices hold is decoded, or reported, with at most e^(k × epsilon) times its probability without them, plus the group's delta. Without them it is a guess among all strings.
+In signal terms, k devices add at most k to a sum whose noise is 7.7. A server that already suspects a string can put it among the candidates, and learns its count with that noise.
+
+**Not covered.**
+
+- Whether and when a device answers. An app that declines, fails or is slow because of its values reveals that.
+- A device cannot see the noise plan, so it cannot refuse a large epsilon. `job_budgets` does that.
+- A modified app can send any words. One such report spoils a sum, which is then abandoned if its norm is impossible.
+- Each query has its own budget, and a release's privacy report omits the query behind its vocabulary.
+- Comparing any two sets of values of one device doubles the sensitivity.
+
+## The vocabulary
+
+A model's metadata has its word list, so every version, backup and later `[source]` has the list that belongs to its rows, and a release copies it into an artifact. Quantized copies have no metadata, so rounds do not pay for it.
+A tensor would have broken apps that load every tensor, and the settings hold only 16 KiB.
+
+The simulator's kernels assumed a vocabulary that is a multiple of 16, and corrupted the heap with 9 words. Other sizes are now padded.
