@@ -133,7 +133,7 @@ def run_benchmark(
     vocabulary_source: Annotated[
         str | None, typer.Option(help="chat, plays or speeches. Default: the whole corpus.")
     ] = None,
-    aggregator_count: Annotated[int, typer.Option(min=2)] = 10,
+    aggregator_count: Annotated[int, typer.Option(min=2)] = 12,
     process_count: Annotated[int, typer.Option(min=1)] = 16,
     seed: int = 1,
 ) -> None:
