@@ -153,17 +153,24 @@ class Shard:
             self._work_added.set()
 
     @contextlib.contextmanager
-    def observe_registration(self) -> Iterator[None]:
+    def observe_registration(self, count_registrations: Callable[[], int]) -> Iterator[None]:
         """Fail the shard while no report can be registered, because another owner may succeed."""
-        started_at = self._loop.time()
+        started_at, initial_count = self._loop.time(), count_registrations()
         try:
             yield
         except UnavailableError as error:
+            if count_registrations() > initial_count:
+                # The key holders have a backlog, which would delay any other owner too.
+                self._clear_registration_failure()
+                raise
             # One failure is not enough, since no later upload may come to show a recovery.
             if started_at > self._registration_failed_at + self._view.timeout_seconds:
                 self.failing_since, self.last_error = self._registration_failed_at, error.message
             self._registration_failed_at = min(self._registration_failed_at, started_at)
             raise
+        self._clear_registration_failure()
+
+    def _clear_registration_failure(self) -> None:
         if self.failing_since == self._registration_failed_at:
             self.failing_since = None
         self._registration_failed_at = math.inf

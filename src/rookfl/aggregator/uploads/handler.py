@@ -346,8 +346,9 @@ class UpdateService:
 
     @contextlib.contextmanager
     def _use_key_holders(self, shard: Shard) -> Iterator[KeyHolderClient]:
-        with shard.observe_registration(), self._hold_limit:
-            yield self._key_holders
+        holders = self._key_holders
+        with shard.observe_registration(lambda: holders.registration_count), self._hold_limit:
+            yield holders
 
     def _get_transfer(self, shard: Shard, ticket: Ticket) -> Transfer | None:
         return self._transfers.get(shard, {}).get(ticket.pseudonym)

@@ -95,6 +95,8 @@ class AttemptLostError(UnavailableError):
 
 class KeyHolderClient:
     def __init__(self, session: aiohttp.ClientSession, config: NodeConfig) -> None:
+        # The reports that a quorum has registered, even after their uploads had timed out.
+        self.registration_count = 0
         self._addresses = config.key_holders
         self._node_timeout_seconds = config.node_timeout_seconds
         self._timeout_seconds = _TIMEOUT_FACTOR * config.node_timeout_seconds
@@ -172,6 +174,7 @@ class KeyHolderClient:
             results[index] = result
             if isinstance(result, bytes):
                 residuals[index] = result
+                self.registration_count += len(residuals) == HOLDER_QUORUM
             if len(results) == len(envelopes):
                 is_complete.set()
             if len(residuals) >= HOLDER_QUORUM or is_complete.is_set():
