@@ -122,6 +122,9 @@ async def run_query(cluster, config, simulation):
             "invitation_count": invitation_count,
             "dropout_percent": round(100 * (1 - answer_count / invitation_count), 1),
             "max_upload_bytes": measure_report_size(cluster, descriptor),
+            # With the repeated uploads, and the incomplete ones of dropouts.
+            "uploaded_bytes_per_invitation": simulation.get_counters().uploaded_bytes
+            // invitation_count,
             "is_verified": await verify_history(operator, JOB_ID, version),
         }
     return [row.label for row in result.rows], {w for s in states for w in s.words}, costs

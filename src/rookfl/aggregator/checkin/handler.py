@@ -1,5 +1,7 @@
 """Answers a check-in: gathers the inputs of `decide_check_in`, and performs its action."""
 
+import asyncio
+
 from msgspec import Struct, structs
 
 from rookfl.aggregator.caches import JobCaches
@@ -19,7 +21,11 @@ from rookfl.aggregator.checkin.earlier_sums import EarlierSums, mark_as_summed
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
 from rookfl.aggregator.checkin.holds import HoldTimeouts
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
-from rookfl.aggregator.checkin.masking_support import check_masking_support, restrict_check_in
+from rookfl.aggregator.checkin.masking_support import (
+    check_masking_support,
+    get_assignment_time,
+    restrict_check_in,
+)
 from rookfl.aggregator.checkin.pacing import CheckInPacer, compute_rate_tag
 from rookfl.aggregator.checkin.replies import MemberReplies, has_prefetched
 from rookfl.aggregator.checkin.selection import CandidateService, Route
@@ -33,6 +39,7 @@ from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
 from rookfl.node.routing import JobRouter, check_route, is_outside_sample, matches_check_in
 from rookfl.protocol.device import (
+    CANDIDATE_HOLD_SECONDS,
     MASKED_ENCODING,
     CheckIn,
     CheckInReply,
@@ -45,6 +52,8 @@ from rookfl.protocol.device import (
 from rookfl.protocol.errors import JobFinishedError
 from rookfl.storage.state.view import ClusterView
 
+# An assignment that is due this soon is not worth another decision.
+_MIN_DELAY_SECONDS = 0.5
 _NEW_REQUEST = RequestState()
 # No rule reads the slots of an invited round's member.
 _UNREAD_SLOTS = Slots(0.0, 0.0, 0.0)
@@ -299,6 +308,14 @@ class CheckInService:
                 )
                 return reply or structs.replace(progress, has_waited=True)
             case Action.ASSIGN:
+                assert device.membership
+                seconds = get_assignment_time(job, device.membership) - self._view.clock.get_time()
+                if seconds > _MIN_DELAY_SECONDS:
+                    # A request is held at most once.
+                    await asyncio.sleep(
+                        0 if progress.has_waited else min(seconds, CANDIDATE_HOLD_SECONDS)
+                    )
+                    return Pending()
                 reply = await self._assign_member(target, job, device, transaction_count)
             case Action.SCORE:
                 assert device.slots

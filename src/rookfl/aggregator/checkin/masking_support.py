@@ -1,7 +1,10 @@
-"""What a secure job does with an app that lacks one of the masked encodings."""
+"""What a secure job does with an app that lacks a masked encoding, and with a query's members."""
+
+import math
 
 from msgspec import structs
 
+from rookfl.aggregator.checkin.decision import Membership
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.device import (
     MASKED_ENCODING,
@@ -10,6 +13,21 @@ from rookfl.protocol.device import (
     CheckIn,
 )
 from rookfl.protocol.errors import ErrorCode, RefusalError
+
+# Key holders that use one core each register about 900 reports per second. At 40% dropout, this
+# many assignments stay below that, and no upload times out and is repeated (journal/queries.md).
+_QUERY_ASSIGNMENTS_PER_SECOND = 1300
+
+
+def get_assignment_time(job: Job, membership: Membership) -> float:
+    """A query's devices do not train, so all of them would otherwise upload at once."""
+    round_, pseudonym, _ = membership
+    if job.config.query is None:
+        return -math.inf
+    seconds = round_.invited_count / _QUERY_ASSIGNMENTS_PER_SECOND
+    # The leading bytes are the device's rank, and the trailing ones its tag.
+    fraction = int.from_bytes(pseudonym[4:8]) / 2**32
+    return round_.opened_at + fraction * min(seconds, job.config.deadline_seconds / 2)
 
 
 def restrict_check_in(job: Job | None, request: CheckIn) -> CheckIn:
