@@ -10,7 +10,7 @@ The goal: at epsilon 1 and delta 1e-8, with 200,000 phones, 5 minutes and 100 KB
 | Option, compared by reasoning | Verdict |
 |---|---|
 | A queue in a training job, like evaluations | It would need its own targeting, budget, storage, backup and verification, and a masked round inside a plain job. About 100 files know of evaluations. |
-| **A job whose model is the query's state** | Chosen. A round publishes the next state as a version. Key holders need no change, and aggregators only turn the prefetch off. |
+| **A job whose model is the query's state** | Chosen. A round publishes the next state as a version. Key holders need no change, and aggregators only schedule its assignments. |
 
 The job ID is the name that an app allows and for which key holders keep a budget. `select_arithmetic` gives a query its plan and derivation, so `rookfl verify` repeats the search for words from the stored sums.
 No query is exact: nobody asked for one, and it would reveal rare words. A first round has no dropout history, so a histogram or a mean spends one round on measuring it.
@@ -21,15 +21,15 @@ A sum has a noise of 7.7 device norms, and at most 65,536 invitations. In the bu
 common words, so the rest are nearly equally common: 0.42% of the phones hold the first, 0.37% the 100th and 0.24% the 1,000th. One round measures a top word at 4 standard deviations. Skewed dropout
 leaves a tenth of those words with under a quarter of their holders, and so under 2.
 
-`python -m experiments.heavy_hitter_methods`, with 325,000 invitations, gives these recalls in three seeds:
+`python -m experiments.heavy_hitter_methods`, with 325,000 invitations, gives these recalls in three seeds. The chosen method had a precision of 1 in each.
 
 | Method | Skewed dropout | Even dropout | Verdict |
 |---|---|---|---|
 | Invertible Bloom lookup table, sampled to 100 KB | 0 | 0 | It needs exact sums. Servers read about 850 words that under 0.005% of the phones hold. |
-| Prefix tree, 12 rounds of 1 letter | 0.53, 0.45, 0.44 | EVEN1 | Each round has too few phones. |
-| Prefix tree, 6 rounds of 2 letters | 0.62, 0.64, 0.65 | EVEN2 | See below. |
-| Prefix tree, 5 rounds of 3 letters | 0.52, 0.63, 0.51 | EVEN3 | More children need a higher threshold. |
-| **Hash, then spell** | 0.62, 0.61, 0.61 | EVEN0 | Chosen |
+| Prefix tree, 12 rounds of 1 letter | 0.53, 0.45, 0.44 | 0.70, 0.66, 0.63 | Each round has too few phones. |
+| Prefix tree, 6 rounds of 2 letters | 0.62, 0.64, 0.65 | 0.91, 0.87, 0.86 | See below. |
+| Prefix tree, 5 rounds of 3 letters | 0.52, 0.63, 0.51 | 0.79, 0.86, 0.75 | More children need a higher threshold. |
+| **Hash, then spell** | 0.62, 0.61, 0.61 | 0.93, 0.94, 0.96 | Chosen |
 
 The trees' figures are upper bounds. They know an alphabet of 40 letters, and their vectors have any length: the 2-letter tree would need millions of values, where 100 KB hold 32,000.
 It also ends at 11 letters, and any UTF-8 word of 24 bytes would need 13 rounds.
@@ -55,6 +55,33 @@ I first asked for as many buckets as possible. Their words interfere, and the se
 two thirds of the "confident" words were wrong, and spoiled the subtraction.
 
 Only the count has dropout weights, capped at 1.5 times the mean. In the search they would lower the fast phones' signal and raise nobody's.
+
+## On a cluster
+
+`python -m benchmarks.word_discovery --process-count 18`, once, on 32 shared cores, with 325,000 invitations and 194,940 answers:
+
+| | Target | Measured |
+|---|---|---|
+| Recall | 0.9 | 0.63 of 639 words. A miss. |
+| Precision: reported words that at least 0.05% of the phones hold | 0.95 | 1.0 |
+| The 100 first reported words that are among the true 100 | | 0.24, because the first 1,000 differ by less than the noise |
+| Time | 300 s | 730 s. A miss. Four rounds took 76 to 85 s each, and the last 403 s. |
+| A report | 100 KB | 97,448 bytes, but repeated uploads were not counted |
+| Planted strings in any state or result | 0 | 0 of the 262 that sampled phones held |
+
+The recall is that of the first round: words of the slowest dialects do not reach the selected buckets. A sum of more than 65,536 invitations would help, since its noise stays the same.
+With the vocabulary of the speeches alone, the unknown words are slang with a steep distribution. A run with 6,098 answers at epsilon 20 then had a recall and a precision of 1.
+
+The time showed a fault of all masked rounds. Each key holder used about one core and registered about 900 reports per second, and 39,000 phones uploaded at once. Uploads timed out after 8 s and were repeated,
+aggregators took that for their own failure and gave up their shards, and the job was `blocked`. In the last round nearly all shards moved to one aggregator. The round then passed its deadline, and waited out its extension.
+
+| Change | With 1,500 invited and throttled key holders, one run each |
+|---|---|
+| A shard does not fail while the holders register other reports | The job was never blocked, but no update counted for 21 s, and phones uploaded 383 KB per answer. |
+| A query's assignments are also spread over time (for this run, 30 per second) | No stall, and 109 KB per answer, with the incomplete uploads of dropouts |
+
+The full-size run was not repeated with these. At 1,300 assignments per second, five rounds need at least 250 s and, by the first run's other phases, about 375 s. The rate is a constant, so slower key holders still cause repeated uploads,
+and so can a large secure training round. An aggregator could keep a complete body for the retry, or pace by the backlog. Neither is built.
 
 ## The privacy argument
 
