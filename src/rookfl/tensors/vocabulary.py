@@ -28,9 +28,12 @@ def parse_vocabulary(content: bytes, name: str) -> list[str]:
     except UnicodeDecodeError as error:
         raise InvalidModelError(f"{name} is not UTF-8: {error}") from error
     # `splitlines` would also split at characters that a token may have.
-    words = text.replace("\r\n", "\n").removesuffix("\n").split("\n")
+    words = text.replace("\r\n", "\n").replace("\r", "\n").rstrip("\n").split("\n")
     if "" in words:
         raise InvalidModelError(f"line {words.index('') + 1} of {name} is empty; expected a word")
+    # A space alone is a token of a character model. After a word, it would discard the word's row.
+    if padded := [word for word in words if word != " " and word.endswith((" ", "\t"))]:
+        raise InvalidModelError(f"{name} has the word {padded[0][:80]!r}, with trailing whitespace")
     if (repeated := Counter(words).most_common(1)[0])[1] > 1:
         raise InvalidModelError(f"{name} has the word {repeated[0][:80]!r} more than once")
     return words

@@ -148,7 +148,7 @@ def test_invalid_query_is_refused(table, message):
 
 def test_remapping_keeps_each_words_values():
     model = {"rows": np.float32([[1, 2], [3, 4], [8, 0]]), "columns": np.float32([[1, 3, 8]])}
-    words = parse_vocabulary("\ufeffc\r\nnew\u2028\r\na\r\nnew".encode(), "words.txt")
+    words = parse_vocabulary("\ufeffc\r\nnew\u2028\r\na\rnew\n\n".encode(), "words.txt")
     remapped = remap_vocabulary(model, ["a", "b", "c"], words, ["*"])
     assert remapped["rows"].tolist() == [[8, 0], [4, 2], [1, 2], [4, 2]]
     assert remapped["columns"].tolist() == [[8, 4, 1, 4]]
@@ -160,6 +160,7 @@ def test_remapping_keeps_each_words_values():
         (b"", "line 1"),
         (b"a\n\nb\n", "line 2"),
         (b"a\nb\na", "'a' more than once"),
+        (b"a \nb\n", "trailing whitespace"),
         (b"\xff", "UTF-8"),
     ],
 )
