@@ -121,7 +121,8 @@ def run_sweep(
         if not (path := runs_directory / f"{name}.json").exists():
             label = f"Run {number} of {len(grid)}"
             with report_user_errors():
-                versions = create_run(config).iterate_versions(process_count, label)
+                run = create_run(config)
+                versions = run.iterate_versions(process_count, label, keeps_processes=True)
                 write_output_file(
                     path, msgspec.json.encode(sweep.collect_result(settings, versions))
                 )

@@ -3,6 +3,7 @@
 import math
 import statistics
 from collections.abc import Iterator, Mapping, Sized
+from concurrent.futures import BrokenExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -21,8 +22,8 @@ from rookfl.simulator.population import create_population
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.scoring import Scorer, ScoringFunction
 from rookfl.simulator.text.models import find_architecture, find_vocabulary
-from rookfl.simulator.trainers import Trainer, UserFunction, import_function
-from rookfl.simulator.virtual.fleet import Fleet, FleetTask, seed_global_generators
+from rookfl.simulator.trainers import Trainer, TrainingFunctionError, UserFunction, import_function
+from rookfl.simulator.virtual.fleet import Fleet, FleetTask, call_with_seed
 from rookfl.simulator.virtual.job import Attempt
 from rookfl.simulator.virtual.parallel import ParallelJob, Workers
 from rookfl.system.serialization.config_files import ConfigError
@@ -135,11 +136,15 @@ class JobRun:
         self._job = job
 
     def iterate_versions(
-        self, process_count: int | None = None, progress_label: str | None = None
+        self,
+        process_count: int | None = None,
+        progress_label: str | None = None,
+        *,
+        keeps_processes: bool = False,
     ) -> Iterator[SimulatedVersion]:
-        """Call this once."""
+        """Call this once. Set `keeps_processes` only if the next run has the same code."""
         self._job.workers = workers = Workers(self._task, process_count)
-        is_aborted = True
+        is_complete = False
         try:
             yield from track(
                 self._iterate_scored_versions(workers),
@@ -149,9 +154,12 @@ class JobRun:
                 transient=True,
                 disable=progress_label is None,
             )
-            is_aborted = False
+            is_complete = True
+        except BrokenExecutor as error:
+            message = f"a process that trains or scores has failed: {error}"
+            raise TrainingFunctionError(message) from error
         finally:
-            workers.close(is_aborted=is_aborted)
+            workers.close(keeps_processes=keeps_processes and is_complete)
 
     def _iterate_scored_versions(self, workers: Workers) -> Iterator[SimulatedVersion]:
         job, attempts, previous, future = self._job, list[Attempt](), None, None
@@ -208,8 +216,7 @@ def _encode_model(model: str | Path | bytes | Tensors) -> bytes:
 
 def _score_model(task: FleetTask, model: Tensors, seed: int) -> dict[str, float]:
     assert task.scorer
-    seed_global_generators(seed)
-    return task.scorer.score_model(model)
+    return call_with_seed(seed, task.scorer.score_model, model)
 
 
 def _add_scores(version: SimulatedVersion, future: Any) -> SimulatedVersion:

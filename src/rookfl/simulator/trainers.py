@@ -42,7 +42,7 @@ def import_function(name: str) -> Callable[..., Any]:
     """`name` has the form `module:function`."""
     try:
         function: Callable[..., Any] = pkgutil.resolve_name(name)
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         message = f"cannot import {name}: {type(error).__name__}: {error}"
         raise TrainingFunctionError(message) from error
     if not callable(function):
@@ -57,7 +57,7 @@ def report_errors(subject: str) -> Iterator[None]:
         yield
     except DeviceRefusalError:
         raise
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         message = f"{subject} failed:\n{traceback.format_exc().rstrip()}"
         raise TrainingFunctionError(message) from error
 

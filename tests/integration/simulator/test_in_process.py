@@ -1,6 +1,8 @@
 """`simulate_job`, `rookfl sweep` and `rookfl evaluate --score`, with real worker processes."""
 
+import importlib
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -82,6 +84,40 @@ def test_error_has_the_traceback_and_the_device():
     users = dict(list(DATA_BY_USER.items())[:60])
     with pytest.raises(TrainingFunctionError, match=r"(?s)'user-7'.*in train\n.*a missing word"):
         run_job(JOB | {"max_version": 20}, data_by_user=users, failing_data=7)
+
+
+@pytest.mark.parametrize(
+    ("function", "message"), [(sys.exit, "SystemExit: 0"), (os._exit, r"EXIT\(0\)")]
+)
+def test_function_that_ends_its_process_is_an_error(function, message):
+    with pytest.raises(TrainingFunctionError, match=message):
+        simulate_job(MODEL, lambda *_: function(0), DATA_BY_USER, JOB, process_count=1)
+
+
+EDITED_MODULE = """
+from rookfl.client import TrainingResult
+
+def train(model, settings, data):
+    import torch
+
+    model["weights"] += {factor} * torch.rand(1).item()
+    return TrainingResult(model, len(data))
+"""
+
+
+def test_edited_function_takes_effect_and_its_own_import_of_pytorch_is_seeded(
+    tmp_path, monkeypatch
+):
+    monkeypatch.syspath_prepend(tmp_path)
+    job, means = JOB | {"max_version": 1, "optimizer": {"kind": "average"}}, []
+    for factor in 1, -1:
+        (tmp_path / "edited.py").write_text(EDITED_MODULE.format(factor=factor))
+        importlib.invalidate_caches()
+        train = importlib.reload(importlib.import_module("edited")).train
+        [version] = simulate_job(MODEL, train, DATA_BY_USER, job, process_count=1)
+        means.append(version.model["weights"].mean())
+    assert means[0] > 0.1
+    assert means[1] == pytest.approx(-means[0], rel=1e-5)
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,8 @@
 import functools
 import random
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
+from typing import TypeVar
 
 import numpy as np
 from msgspec import structs
@@ -20,6 +21,8 @@ from rookfl.tensors import Tensors, flatten_tensors
 
 # A cohort's draw gives up after this many phones per invitation.
 _MAX_DRAW_RATIO = 100
+
+_Result = TypeVar("_Result")
 
 
 class Fleet:
@@ -105,12 +108,14 @@ class FleetTask:
     ) -> Iterable[LocalUpdate]:
         assignment = self._create_assignment(training=training, frozen_tensors=self.frozen_tensors)
         frozen = {name: np.zeros_like(base[name]) for name in assignment.frozen_tensors}
+
+        def train_phone(phone: Phone, seed: int, data: object) -> object:
+            return self._trainer.train_phone(*create_arguments(base, assignment), phone, seed, data)
+
         for index, (phone, behavior, data) in enumerate(invitations):
             seed = behavior.training_seed
-            seed_global_generators(seed)
             with self._trainer.report_errors(str(phone.device_id)):
-                model, settings = create_arguments(base, assignment)
-                result = self._trainer.train_phone(model, settings, phone, seed, data)
+                result = call_with_seed(seed, train_phone, phone, seed, data)
                 if not (parts := compute_delta(result, base, assignment)):
                     continue
             delta, example_count, metrics = parts
@@ -121,9 +126,14 @@ class FleetTask:
         return []
 
 
-def seed_global_generators(seed: int) -> None:
-    """A function that uses them then gives the same result in any process."""
+def call_with_seed(seed: int, function: Callable[..., _Result], *arguments: object) -> _Result:
+    """A function that uses the global generators then gives the same result in any process."""
     random.seed(seed)
     np.random.seed(seed % 2**32)
     if torch := sys.modules.get("torch"):
         torch.default_generator.manual_seed(seed)
+    result = function(*arguments)
+    if not torch and sys.modules.get("torch"):
+        # `function` has imported PyTorch, whose generator had no seed.
+        return call_with_seed(seed, function, *arguments)
+    return result

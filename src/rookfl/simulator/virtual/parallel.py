@@ -25,7 +25,7 @@ _IDLE_TIMEOUT_SECONDS = 60
 
 
 class Workers:
-    """Processes that each load `shared` once. They outlive the object, for the next run."""
+    """Processes that each load `shared` once."""
 
     def __init__(self, shared: object, process_count: int | None) -> None:
         self.count = process_count or len(os.sched_getaffinity(0))
@@ -45,8 +45,9 @@ class Workers:
         """Return the future of `function(shared, *arguments)`."""
         return self._executor.submit(_call_with_shared, self._shared_path, function, *arguments)
 
-    def close(self, *, is_aborted: bool) -> None:
-        if is_aborted:
+    def close(self, *, keeps_processes: bool) -> None:
+        """Kept processes serve the next object, with the modules that they have imported."""
+        if not keeps_processes:
             self._executor.shutdown(kill_workers=True)
         self._directory.cleanup()
 
