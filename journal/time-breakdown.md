@@ -110,3 +110,18 @@ The target is 15.9, so **it misses 360 s.** An earlier build had 15.1 at version
 
 On 32 cores, 24 jobs with a sixth of their cohorts already fill the machine, since servers and phones share it. **Does the whole target hold: 39,000 invited, nine aggregator machines and the loss of a region?**
 That needs the target's machines, with coordinators of 8 cores, and 22 more simulator machines for the 23 other languages.
+
+## The third run: overload collapses
+
+One run at f0af6e8b had 24 jobs and 2.2 million new phones within 300 s, on nine aggregator machines with four aggregators and two selectors each. **It collapsed.** I stopped it after 215 s, before the loss of a region.
+
+| | |
+|---|---|
+| Versions; abandoned attempts | 21; 16 |
+| The main job | 4 versions, at 64, 107, 139 and 171 s. Alone, on the second run's machines, its fourth came at 46 s. |
+| Failed check-ins, on five sampled simulators | 33% to 61% |
+| An aggregator machine | 70% busy in the mean, and three at 100%. It moved 130 MB/s. |
+| Its selectors; its network tunnel, which has one thread | About 90% of a core each; 85% to 99% |
+
+These machines cannot carry the target: at the second run's 141 CPU-seconds per 6,000 invitations, rounds of 9 s need 100 cores of their 72. That explains rounds of twice the length, but not
+jobs without any version. Rounds waited for their whole deadline, cohorts that had left were opened, and equally loaded nodes set themselves aside.

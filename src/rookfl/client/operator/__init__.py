@@ -36,7 +36,6 @@ from rookfl.protocol.evaluations import (
 )
 from rookfl.protocol.operator import JobStatus
 from rookfl.protocol.portfolio import PLAN_PATH, JobChange, Portfolio
-from rookfl.tensors import compute_digest
 
 _POLL_INTERVAL_SECONDS = 0.1
 _OBSTACLE_INTERVAL_SECONDS = 2.0
@@ -121,6 +120,9 @@ class OperatorClient(VersionMethods, AdministrationMethods):
             raise ValueError("skip_gate excludes gate and evaluation_id")
         contents, digests = artifacts or {}, {}
         for name, content in contents.items():
+            # The other commands start without NumPy.
+            from rookfl.tensors import compute_digest
+
             wire.check_artifact_size(f"artifact {name!r}", len(content))
             digests[name] = await asyncio.to_thread(compute_digest, content)
         request = wire.NewRelease(
