@@ -36,3 +36,6 @@ A mistake costs little, because an aggregator continues at the same offset. A ru
 All six runs are invalid, since the simulator was 97 to 100% busy. In four, the job published nothing for 60 s before the wave began, so they have no ratio, and the other two compare with disturbed rounds.
 `production --cdn` saturated the simulator at that commit too, through its reads of the CDN's rate, which b506e2a7 reduced. Whether overloaded simulated phones also left the CDN as slow was not checked.
 The readers verify signatures and decrypt 390 MB a second at the higher rate, so those rows do not show the servers' limit.
+
+One valid run, at 97356ad5 on two cores of a busy machine, with 150 invited of 3,000 phones and the default 92 reads a second for 45 s: the median read took 0.21 s, the 99th percentile 0.47 s, none was wrong, and `round_ratio` was 0.98.
+Its rounds of 28 s mostly wait for phones, so the ratio says little about the full-size job.
