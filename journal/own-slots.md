@@ -116,7 +116,17 @@ connects to an aggregator, after a redirect or at its slot. That is 2,667 + 1,36
 | Polling phones' ratio, 300 to 600 s | 1.16, 1.20, 1.12, 0.87 | 0.90, 0.94, 0.93, 0.99 |
 | That of phones that are 30 s late: 0 to 300 s; 300 to 600 s | 0.90 to 0.94; 0.78 to 0.96 | **0.85 to 0.91;** 0.96 to 0.98 |
 
-The last row is the cost: a short lifetime excludes late phones for longer during an arrival.
+The last row is the cost: a short lifetime excludes late phones for longer during an arrival. A tester (a model) compared it with a lifetime that stays at 300 s,
+with 200 invited, a fifth of the phones 30 s late and a fifth 120 s late, on three seeds:
+
+| | Steered lifetime | 300 s |
+|---|---|---|
+| Ratio of the phones that are 30 s late, 0 to 300 s | 0.89 to 0.90 | 0.92 to 0.95 |
+| That of those 120 s late: 0 to 300 s; 300 to 600 s | 0.68 to 0.72; 0.85 to 0.87 | 0.75 to 0.78; 0.86 to 0.88 |
+| Candidates per invitation, 0 to 300 s | 1.59 to 1.64 | 2.22 to 2.31 |
+
+So the lifetime costs late phones 2 to 7 points, and only while the fleet arrives. Most of their deficit is there with any lifetime. From 600 to 1,200 s they had 0.95 to 1.00 (300 invited, two seeds).
+A fleet whose phones are all 120 s late kept rounds of 5.7 to 5.9 s, although its period fell from 635 to 104 s after the arrival (one seed).
 
 Wrong guess: a period that only follows the phones that are present, with growth of 1 s per second, and a lifetime that trims the rest. It needed no decrease either, but had
 5,400 connections a second instead of 4,600 from 120 to 300 s, and late phones got 0.6. Each increase cancels the slots of sleepers, which wake for nothing, so a period should rise early and then stay.

@@ -95,6 +95,8 @@ def run_sweep(
         _convert_table(table, f"{job_file} with {settings}", version_count)
         for table, settings in zip(tables, grid, strict=True)
     ]
+    if len({*map(msgspec.json.encode, configs)}) < len(configs):
+        raise CommandError("two runs have equal jobs; --versions or a later --set replaces an axis")
     functions = [import_user_function(name) for name in (training_function, scoring_function)]
     if model_file:
         model = read_initial_model(model_file, configs[0], "averaged_tensors" in base_table)
@@ -238,7 +240,7 @@ def _print_results(ranked: list["RunResult"], target: float) -> None:
             cells[:2] = f"{accuracy:.4g}", f"{worst:.4g} ({result.points[-1].worst_group})"
         if point := result.find_target_point(target):
             cells[2:] = str(point.round_count), f"{point.seconds:.0f}"
-        rows.append([*result.settings.values(), *cells])
+        rows.append([*map(str, result.settings.values()), *cells])
     headers = "ACCURACY", "WORST_GROUP", "ROUNDS_TO_TARGET", "SECONDS_TO_TARGET"
     print_table([*ranked[0].settings, *headers], rows)
     typer.echo(f"Target: {target:.4g}")

@@ -175,7 +175,8 @@ def start_sweep(tmp_path):
 
 
 def test_interrupted_sweep_resumes_and_writes_the_winner(start_sweep, tmp_path):
-    arguments = f"{OPTIONS} --set training.learning_rate=0.01,0.5 --output-directory out"
+    arguments = f"{OPTIONS} --set training.learning_rate=0.01,0.5 --set round_interval_seconds=0"
+    arguments += " --output-directory out"
     process = start_sweep(arguments)
     (tmp_path / "interrupted-process").write_text(str(process.pid))
     process.communicate(timeout=100)
@@ -186,6 +187,7 @@ def test_interrupted_sweep_resumes_and_writes_the_winner(start_sweep, tmp_path):
     output, errors = start_sweep(arguments).communicate(timeout=200)
     header, first, second = (line.split() for line in output.splitlines()[:3])
     assert not (tmp_path / "called-0.01").exists(), errors
+    assert (header.pop(1), first.pop(1), second.pop(1)) == ("round_interval_seconds", "0", "0")
     assert header[:3] == ["training.learning_rate", "ACCURACY", "WORST_GROUP"]
     assert (first[0], second[0], second[-2:]) == ("0.5", "0.01", ["-", "-"])
     assert float(first[1]) > 0.7 > float(second[1])
@@ -206,6 +208,7 @@ def test_interrupted_sweep_resumes_and_writes_the_winner(start_sweep, tmp_path):
         (f"{OPTIONS} --set training.learning_rate=0.1 --set quorum=8,31", "quorum"),
         (f"{OPTIONS} --set training.learning_rat=0.1,1", "learning_rat is unknown"),
         (f"{OPTIONS} --set quorum=8,,9", "is not a number"),
+        (f"{OPTIONS} --set max_version=4,9", "two runs have equal jobs"),
         ("--set training.batch_size=4,0", "batch_size"),
     ],
 )
