@@ -48,7 +48,7 @@ The mean wait fell to 0.87 s and the mean assignment came 0.2 s later, together 
 
 **A false full link stopped all prefetches.** The network's delay rose after the nodes had started, the pings took that for a queue, and the fleet's first handshakes of 2 MB/s became the link's capacity.
 Pacing at 70% of a capacity never disproves it. Round 1 opened after 30 s, and round 4 had no report, so no budget, and stayed open for 76 s.
-A link is now full only from 8 MB/s, a rate 1.3 times higher refutes that, and the base round trip is that of the last 30 s. A cohort without any report has the previous budget.
+A link is now full only from 8 MB/s, a rate 1.3 times higher refutes that, and the base round trip is that of the last 30 s. A cohort without any report has the previous budget, unless new settings forbid its length or its samples.
 Hosts below 8 MB/s therefore no longer pace their prefetches.
 
 ## Bytes

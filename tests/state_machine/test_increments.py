@@ -10,7 +10,7 @@ from msgspec import structs
 from rookfl.aggregator.shards import checkpoints, increments
 from rookfl.aggregator.shards.increments import Increment
 from rookfl.core.rounds.nodes import get_node_name
-from rookfl.node.peers.tasks import PutCheckpoint, PutIncrement
+from rookfl.node.peers.tasks import CloseShard, PutCheckpoint, PutIncrement
 from rookfl.protocol.encodings import encode_quantized
 from tests.state_machine import round_steps, schedule
 from tests.state_machine.environment import Connection
@@ -20,6 +20,7 @@ from tests.state_machine.round_steps import (
     open_round,
     read_snapshot,
     upload_updates,
+    wait_until,
 )
 from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import run_schedule
@@ -108,6 +109,39 @@ def test_replica_refuses_an_increment_that_gives_another_sum(monkeypatch, change
     run_scenario(check_failover)
     replies = {(type(request), bool(reply)) for request, _, reply in records if not request.epoch}
     assert replies == {(PutIncrement, False), (PutCheckpoint, True)}
+
+
+def test_cancelled_close_request_keeps_the_uploads_of_the_last_increment(monkeypatch):
+    async def check_cluster(environment):
+        [device, *_] = await open_round(environment, max_shard_count=1)
+        [head] = read_snapshot(environment).shard_heads[JOB_ID]
+        service = environment.hosts[get_node_name(head.owner)].service
+        copy_checkpoint, is_copying = service._checkpoints.copy_checkpoint, asyncio.Event()
+
+        async def copy_slowly(parts):
+            is_copying.set()
+            await asyncio.sleep(0.1)
+            return await copy_checkpoint(parts)
+
+        service._checkpoints.copy_checkpoint = copy_slowly
+        upload_task = asyncio.create_task(upload_updates(environment, [device]))
+        [(shard, _)] = [item for key, item in service.shards._shards.items() if key[0] == JOB_ID]
+        await wait_until(lambda: shard.is_loaded and shard.added_update_count)
+        request = CloseShard(JOB_ID, head.round_id, head.index)
+        close_task = asyncio.create_task(service.handle_peer_request(request))
+        await is_copying.wait()
+        assert close_task.cancel()
+        await upload_task
+
+    use_encoding(monkeypatch, "int4")
+    # Only the drain starts a commit.
+    monkeypatch.setattr(
+        "rookfl.aggregator.shards.shard.get_commit_delay",
+        lambda state, _: 0 if state.is_urgent else None,
+    )
+    records = record_requests(monkeypatch)
+    run_scenario(check_cluster)
+    assert [(type(request), bool(reply)) for request, _, reply in records] == [(PutIncrement, True)]
 
 
 def test_receipt_does_not_wait_for_a_replica_that_is_loading_the_round(monkeypatch):

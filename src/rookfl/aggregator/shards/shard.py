@@ -38,7 +38,7 @@ from rookfl.storage.state.records import (
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.notifications import Signal, wait_for_event
 from rookfl.system.step_timer import StepTimer
-from rookfl.system.tasks import start_task
+from rookfl.system.tasks import run_to_completion, start_task
 from rookfl.tensors import compute_digest
 
 logger = logging.getLogger(__name__)
@@ -206,7 +206,8 @@ class Shard:
             raise UnavailableError(f"shard {self.head.index} has not loaded")
         head = self.head
         if self._uncommitted:
-            head, content = await self._encode_checkpoint()
+            # A cancelled encoding would drop the uploads that it has taken from `_log`.
+            head, content = await run_to_completion(self._encode_checkpoint())
             # At most two commits follow, and a holder keeps a sequence number until it is passed.
             head = structs.replace(head, sequence=self.head.sequence + 2, holders=self.head.holders)
             self._described_digest = head.digest

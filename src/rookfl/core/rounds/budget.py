@@ -93,7 +93,7 @@ def choose_budget(
     unplanned_seconds = estimate_unplanned_seconds(recent, slow_level)
     previous = recent[-1].budget if recent else RoundBudget()
     is_silent = all(member.can_prefetch and not member.report for member in members)
-    if is_silent and previous.seconds and not config.privacy:
+    if is_silent and _is_reusable(config, previous):
         # No prefetch could start. Without a budget, the round would wait for half of its deadline.
         return structs.replace(previous, opens_early=True)
     if config.privacy:
@@ -126,6 +126,13 @@ def choose_budget(
         is_short=slow_level == 0 or UNSET,
         row_fractions=_fit_row_fractions(config, work_level, updates, seconds),
     )
+
+
+def _is_reusable(config: JobConfig, budget: RoundBudget) -> bool:
+    """The settings may have changed since `budget`, and a job can refuse sampled rows."""
+    if config.privacy or not budget.seconds or budget.seconds > config.deadline_seconds:
+        return False
+    return budget.row_fractions[0] >= config.row_fraction_limit
 
 
 def _choose_private_budget(

@@ -139,6 +139,16 @@ def test_cohort_without_reports_has_the_previous_budget():
     assert choose_budget(CONFIG, [Member("en/3")] * 100, 0.0, history, 0, 0).seconds is None
 
 
+@pytest.mark.parametrize("changes", [{"min_row_fraction": 1.0}, {"deadline_seconds": 1.0}])
+def test_cohort_without_reports_has_no_budget_that_new_settings_forbid(changes):
+    config, members = JobConfig(), [Member("en/3", can_prefetch=True)] * 100
+    previous = choose_budget(config, create_members("en/3", 100, 1e5), 0.0, [], 10**6, 10**6)
+    history = [RoundArrivals(1, 0.0, previous)]
+    assert choose_budget(config, members, 0.0, history, 0, 0).row_fractions[1] < 1
+    config = structs.replace(config, **changes)
+    assert choose_budget(config, members, 0.0, history, 0, 0) == RoundBudget()
+
+
 def test_only_a_device_with_spare_time_yields_at_the_opening_of_a_large_round():
     budget = RoundBudget(seconds=5.0, download_size=2**18)
     starts = [budget.get_start_seconds(seconds, 500) for seconds in (1, 3, 3.9, math.inf)]
