@@ -28,6 +28,8 @@ from rookfl.storage.state.view import ClusterView
 _MIN_LEASE_SECONDS = 6.0
 # With more, the others say too little about how long a first report takes.
 _MAX_UNREPORTED_SHARE = 0.75
+# By then the members of an aggregator that gives no reply have checked in at another, or have left.
+_MAX_SILENCE_SECONDS = 30.0
 _READINESS_DECODER = msgspec.msgpack.Decoder(dict[int, Readiness])
 
 
@@ -49,6 +51,8 @@ class TrackedCohort:
         self.departed_since = math.inf
         # By the aggregator's instance: its last reply.
         self.replies: dict[str, Readiness] = {}
+        # With the same keys: the local time of the first collection that has had no reply since.
+        self._silence_times: dict[str, float] = {}
         # By pseudonym: the instance of the aggregator with the member's latest status.
         self.holders: dict[bytes, str] = {}
         # The aggregators that have been set aside since the invitation.
@@ -89,6 +93,11 @@ class TrackedCohort:
 
     def update_active_count(self, answered_instances: Set[str], now: float) -> None:
         """The members of an aggregator that fails or takes no more work return to another one."""
+        silent_instances = self.replies.keys() - answered_instances
+        self._silence_times = {key: self._silence_times.get(key, now) for key in silent_instances}
+        for key, time in self._silence_times.items():
+            if now > time + _MAX_SILENCE_SECONDS:
+                self.replies[key] = msgspec.structs.replace(self.replies[key], present_count=0)
         if any(r.present_count and i not in answered_instances for i, r in self.replies.items()):
             self.active_count = None
             return
