@@ -54,3 +54,16 @@ A transaction costs three members 3.8 ms. A quarter of that is the JSON gateway.
 
 None was adopted. Rarer heartbeats of selectors would break the 0.9 s within which every node knows of a selection.
 Sending heartbeats through a coordinator, which merges them, would save about 3 ms each, or 0.7 s of a round. It was not built: a node's liveness would depend on a second node.
+
+## Each target against its floor
+
+| Target | Measured | Floor |
+|---|---|---|
+| 24 jobs on 32 cores, `round_ratio` of 1.25 | **Missed.** At half the cohorts, timed rounds took 17 to 57 s against plans of 11 to 27 s, and three jobs did not reach theirs. | That run needed 24 cores at 0.61 versions a second. Its plans allow about 1.25, or about 45 cores, before the cohorts are doubled. |
+| A region's loss costs at most 15 s | **Not measured** with 24 jobs on real processes. The virtual clock has 5.5 s ([control-plane](control-plane.md)). | 2 s to detect it, and a third of a round for repeated uploads |
+| 2 GB per aggregator | **Missed under overload:** 4.6 GB in the third run, where one aggregator was given all 24 jobs in turn, and 2.4 GB on separate machines. 1.6 GB with 8 small jobs and no failover. | About 1.3 GB for 7 jobs ([job-aggregators](job-aggregators.md)) |
+| The whole target on separate machines | **Missed:** [it collapsed](bugs/portfolio-collapses-under-overload.md). | Not known |
+| Coordinators and etcd cost 3 s of a full-size round | **Missed:** 5.9 and 3.4 s in one profiled run of `production --small-fleet`, with rounds of 7.9 s. Before, 5.9 and 4.1 s with rounds of 10 s, so there is no gain per second. | Two optimizer steps have 1.6 s, and 36 heartbeats a second cost etcd 1.3 s. |
+| 64 idle aggregators cost 1.5 cores | 1.47 in one run: aggregators 0.64, etcd 0.71, coordinators 0.12. The earlier 1.65 was on another machine, so it is no gain. | 140 heartbeats a second cost etcd 0.55. |
+| A node holds only its jobs | Only their files, sums and listeners. It still decodes every record. | Under 0.4% of a core |
+| The benchmark takes 6 minutes | **Missed.** A job of 100 invited has rounds of 24 s, so its reference alone takes 3 minutes. | |

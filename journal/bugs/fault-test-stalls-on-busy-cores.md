@@ -44,6 +44,16 @@ The leader was cut off in both attempts. No [outdated write](leader-queues-outda
 About 2 s of the first election were probably [the delay of a compiling coordinator](compiling-coordinator-leads.md). Its removal was not tried:
 after a restart of all nodes, only that delay keeps a coordinator with an empty Numba cache from leading, which would cost 30 s.
 
+**With cheaper coordination it still fails.** Two runs on three cores of a slower, shared machine lost no update:
+
+| Change | Versions | Violations | Cores of the coordinators, aggregators, etcd and load |
+|---|---|---|---|
+| [Kept connections](../poll-channels.md), and reads spaced by their callers | 53 | 5 of P18, 1 of P11 | 0.78, 0.64, 0.56, 0.87 |
+| Also poll channels. Another benchmark used these cores for the first minutes. | 44 | 9 of P18 | 0.75, 0.56, 0.50, 0.75 |
+
+The readers ask for about 400 reads a second, and a starved run achieved under half of those, so they take most of any CPU time that the servers give up. A third of the load's time is its TLS handshakes.
+In the P11, a secure round had 18 of 20 updates after two aggregators lost their disks 10 s into it. One timely phone's two status requests timed out; whether the phone or the server was late is not known.
+
 **Fixed on the way.** [The leadership moved between equal coordinators](leadership-moves-between-busy-coordinators.md), and
 [a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt. Neither is confirmed as the reported run's cause.
 [Slow commits made devices sleep too long after a pause](slow-commits-lengthen-check-in-period.md), which cost a job in `short.toml` 28 s after the restart of all nodes.
