@@ -25,7 +25,7 @@ The control plane held: the coordinators had no election, and a version took 3.3
 | A phone whose handshake is refused waits up to 120 s. One whose connection only times out, because the refusal is lost too, retries at once and then after up to 5, 10 and 20 s. | New connections of the small jobs' phone machines rose from about 500 to between 1,000 and 1,800 a second, while their arrivals were constant. | Open. A longer first delay would also idle the phones of a lost region, and needs all three clients. |
 | The phones' own tunnels then probably saturated. | All five rounds with no update belong to machines with three jobs, whose other CPU time was about one core. In `l20`, 191 phones were assigned at once, no byte of an upload was counted in 54 s, and about 100 got their refusal only at the end. | A limit of the test machines. These cohorts had not simply left. |
 | Heartbeats share the link with devices. | About 46 false deaths of aggregators moved 150 shards. Their uploads started again, and the new owners fetched those jobs' files. | Open |
-| Nodes compare themselves with the median, which random outages exceed. | 12 called themselves `flapping`, 7 `unreachable` and 2 `lossy`, under equal load. Each then reset its transfers. | Open. By the leader's counts, the upper quartile exceeded the median by one outage in 7 of the 12 cases, and equalled it in the rest. |
+| Nodes compare themselves with the median, which random outages exceed. | 12 called themselves `flapping`, 7 `unreachable` and 2 `lossy`, under equal load. Each then reset its transfers. | Open. By the leader's counts, the upper quartile exceeded the median by one outage in 6 of the 12 cases, and equalled it in the rest. |
 | Every process of a full host tests its link. | 755 results of link tests. A test of loss opens 24 connections, and a test of the rate sends up to 40 MB/s. | Open |
 | After a failover the leases are unknown, so a round without a quorum waits for its deadline. | `l7` waited 150 s with 475 of 1,000 updates. | As designed: it may not abandon updates that can still arrive. |
 | An aggregator that was set aside or replaced kept its last count of waiting members. That also disabled the detection of departures for the cohort. | Found by reading. The logs do not show the counts. | **Fixed:** the count expires after 30 s. |
