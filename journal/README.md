@@ -57,6 +57,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [penalized-fine-tuning](penalized-fine-tuning.md): Fine-tuning with a penalty on the devices, against the devices' own objective
 - [biased-deltas](biased-deltas.md): A tensor whose deltas never stop predicting a gain keeps its step bound
 - [published-average](published-average.md): Publishing the average, and a second moment per value
+- [random-start](random-start.md): Fewer rounds from a random model, and the remaining ones against an oracle
 - [optimizer-threads](optimizer-threads.md): The optimizer's step on several cores
 - [declared-ties](declared-ties.md): A private job declares its ties
 - [private-averaging](private-averaging.md): A private job at the full rate publishes an average of its iterates

@@ -70,7 +70,9 @@ On those three synthetic seeds the setting takes 174 s and 277 GB instead of 194
 After 180 rounds with the setting, nine generated cases (eight of seed 6173, and `tiers-0-lstm` of 8821) ended between 0.25 below and 0.10 above [format 6's table](format-6-generality.tsv), whose budgets were longer.
 The worst, `slow-text-3-bilinear`, is 0.54 below d4def0b; no paired run separated the setting from the budgets.
 
-## Why it is off
+## Why it was off
+
+It became the default [together with three other changes](random-start.md), and the setting was removed.
 
 A default must gain on both real-text models. The transformer gained 1 to 6 rounds, but the LSTM's mean over four seeds is 23.5 rounds against 24.0, which is noise.
 The LSTM is 0.1 to 0.5 points ahead at round 15 and level from round 20. The likely cause is that the budget grows from version 12: with less noise to remove, the average's lag costs what it gains.
