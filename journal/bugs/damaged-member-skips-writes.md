@@ -11,7 +11,7 @@ damaged records that have no checksum, and missed those with a damaged key.
 second member, at the same revision, that counter if it has changed, and each range that is not limited to new revisions. If some member differs and none
 agrees, it repeats the transaction on the next member. So heartbeats and shard commits, which read only new revisions, usually need no second request.
 
-A second tester (a model) showed that a paused node's new revisions can be old enough to be damaged. They are now confirmed too, if the node last read changes over 1 s ago.
+A second tester (a model) showed that a paused node's new revisions can be old enough to be damaged. They are now confirmed too, if the node last read changes over 3 s ago ([at first 1 s](../poll-channels.md)).
 
 **Cost.** A confirmed read took 10 ms instead of 6 to 7 ms, with three members on one host. One more round trip for each scan of the state, each read of a record outside it, and on each node after a failed comparison. While one member is damaged and
 another is down, the affected reads fail, and all do once it has skipped a write or the damage is in a key of the state.

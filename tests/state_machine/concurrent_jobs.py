@@ -24,11 +24,11 @@ async def wait_for_versions(environment, job_id, count):
 
 
 @contextlib.asynccontextmanager
-async def run_jobs(environment, *job_ids):
+async def run_jobs(environment, *job_ids, config=None):
     async with asyncio.TaskGroup() as task_group:
         tasks = []
         for job_id in job_ids:
-            await create_job(environment, job_id)
+            await create_job(environment, job_id, config)
             history = History(job_id)
             devices = [Device(environment, history, str(index)) for index in range(DEVICE_COUNT)]
             tasks += [task_group.create_task(device.run()) for device in devices]

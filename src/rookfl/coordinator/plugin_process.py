@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 from rookfl.core.optimizer_interface import OptimizerError
-from rookfl.core.settings.optimizer import OptimizerConfig, PluginConfig
+from rookfl.core.settings.optimizer import PluginConfig
 from rookfl.system.process.parent_death import bind_to_parent
 
 Result = TypeVar("Result")
@@ -25,15 +25,11 @@ class PluginProcess:
         self._timeout_seconds = timeout_seconds
         self._process: asyncio.subprocess.Process | None = None
 
-    async def run_function(
-        self, optimizer: OptimizerConfig, function: Callable[[], Result]
-    ) -> Result:
-        """Call `function`, which uses `optimizer`. A built-in optimizer runs in a thread.
+    async def run_function(self, optimizer: PluginConfig, function: Callable[[], Result]) -> Result:
+        """Call `function`, which uses `optimizer`.
 
         Raises `OptimizerError` if the process exits or exceeds `timeout_seconds`.
         """
-        if not isinstance(optimizer, PluginConfig):
-            return await asyncio.to_thread(function)
         prefix = f"optimizer plugin {optimizer.name!r}"
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(self.close)

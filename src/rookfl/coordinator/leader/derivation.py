@@ -254,7 +254,7 @@ class VersionDeriver:
             summary=summary.updates,
             unmasking=summary.unmasking,
         )
-        if plugin_process:
+        if plugin_process and isinstance(config.optimizer, PluginConfig):
             publication = await plugin_process.run_function(config.optimizer, derive)
         else:
             async with self._limit_steps(job):
