@@ -46,7 +46,7 @@ A case fails above 3 times its penalty, or if the used values keep 0.6 of their 
 ## What remains
 
 - The four failed cases have difference downloads, which flip the sign of values near 0. They moved by 0.12 to 0.87 times the download's rounding error.
-- A penalty above the noise that too few values share counts as a gradient, and keeps the step bound. With 5 unused values among 2,048, and a penalty as large as the typical gradient, they moved by 190 times that penalty.
+- A penalty above the noise that too few values share counts as a gradient, so [the bug](bugs/scattered-unused-values-are-amplified.md) stays open. With 5 or 20 unused values among 2,048, and a penalty as large as the typical gradient, they moved by 190 or 530 times that penalty.
   With 5 of 64 they move by 0.99 times even a tenfold penalty. No single sum can tell such a value from a trained one.
 
 ## Changed tests

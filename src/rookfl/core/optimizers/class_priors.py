@@ -36,7 +36,8 @@ def estimate_log_priors(delta: Matrix, update_count: float) -> Matrix | None:
         return None
     offset = _FREQUENCY_OFFSET + _UPDATE_OFFSET * len(ordered) / update_count
     logarithms = _compute_logarithms(np.maximum(0, 1 + delta / unit) + offset)
-    return logarithms - math.fsum(logarithms.ravel()) / len(ordered)
+    # A class that the devices mask out has no delta, and keeps its bias.
+    return np.where(delta == 0, 0, logarithms - math.fsum(logarithms.ravel()) / len(ordered))
 
 
 def _compute_logarithms(values: Matrix) -> Matrix:

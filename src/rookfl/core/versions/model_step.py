@@ -206,7 +206,7 @@ def compile_optimizers() -> None:
     model: Tensors = {"matrix": np.eye(9, 8, dtype=np.float32), "vector": np.ones(8, np.float32)}
     for optimizer, metrics in (
         (dispatch.create_optimizer(AdaptiveConfig()), {}),
-        (dispatch.create_optimizer(AdaptiveConfig()), {"accuracy": 0.0, "loss": 9.0}),
+        (dispatch.create_optimizer(AdaptiveConfig()), {"accuracy": 0.01, "loss": 4.6}),
         (PrivateOptimizer(resolve_whitened_config(WhitenedConfig())), {}),
     ):
         state: Tensors = {}

@@ -115,11 +115,24 @@ def test_first_step_is_large_only_if_both_metrics_are_at_chance_level(accuracy, 
 @pytest.mark.parametrize(("format_version", "is_fast"), [(5, False), (6, True)])
 @pytest.mark.parametrize("accuracy", [0.0, 1e-5])
 def test_first_rate_of_a_random_model_with_few_correct_guesses(accuracy, format_version, is_fast):
-    model = {"w": np.random.default_rng(0).standard_normal((30, 8), np.float32)}
-    delta = np.random.default_rng(1).normal(0, 1e-3, 240)
+    model = {"w": np.random.default_rng(0).standard_normal((3000, 8), np.float32)}
+    delta = np.random.default_rng(1).normal(0, 1e-3, 24_000)
     inputs = StepInput(model, delta, {}, 1, 3000.0, 0.1, {"accuracy": accuracy, "loss": 8.1})
     _, state = create_format_optimizer(format_version).compute_step(inputs)
     assert (state["rate"][0] > 0.3) == is_fast
+
+
+@pytest.mark.parametrize(("shape", "loss"), [((200,), 5.3), ((200, 3), 5.3), ((200, 16), 25.0)])
+def test_accuracy_0_of_a_regression_model_does_not_change_its_step(shape, loss):
+    model = {"w": np.random.default_rng(0).standard_normal(shape, np.float32)}
+    delta = np.random.default_rng(1).normal(0, 1e-3, model["w"].size)
+    (step, _), (expected, _) = (
+        create_optimizer(AdaptiveConfig()).compute_step(
+            StepInput(model, delta, {}, 1, 3000.0, 0.1, {"loss": loss} | metrics)
+        )
+        for metrics in ({"accuracy": 0.0}, {})
+    )
+    np.testing.assert_array_equal(step, expected)
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
 from rookfl.protocol.encodings import decode_quantized, encode_quantized, find_exact_tensors
 from rookfl.tensors import encode_tensors
 from rookfl.tensors.quantization import BLOCK_SIZE, CODE_BITS, dequantize_values, quantize_values
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 ROUND_COUNT = 25
 # Each of these deltas stands for an equal share of the updates, which round independently.
@@ -188,6 +189,14 @@ def test_few_unused_values_whose_penalty_exceeds_the_noise_move_by_it():
 def test_penalty_that_exceeds_the_noise_among_many_gradients_keeps_the_step_bound():
     amplification, _ = train_feature_weights((64, 32), 5, 3000, 4e-5)
     assert amplification * 40 * 4e-5 < 1 - (1 - 10 * math.sqrt(3000) * 4e-5) ** 40
+
+
+@mark_known_bug("scattered-unused-values-are-amplified")
+@pytest.mark.parametrize("unused_count", [5, 20])
+def test_penalty_that_exceeds_the_noise_among_many_gradients_is_not_amplified(unused_count):
+    amplification, _ = train_feature_weights((64, 32), unused_count, 3000, 4e-5)
+    with expect_bug():
+        assert amplification <= 3
 
 
 @pytest.mark.parametrize("has_differences", [False, True])

@@ -40,7 +40,7 @@ def test_header_of_the_state_fits_for_the_longest_accepted_names():
 
 @pytest.mark.parametrize("column_count", [1, 2, 3, 6, 7, 8, 12, 32, 64])
 @pytest.mark.parametrize(
-    "metrics", [None, {"accuracy": 0.0, "loss": 9.0}], ids=["trained", "random"]
+    "metrics", [None, {"accuracy": 0.01, "loss": 4.6}], ids=["trained", "random"]
 )
 def test_state_of_the_largest_model_of_one_shape_fits_a_blob(column_count, metrics):
     for row_count in (column_count, 64, 128, 192, 24 * column_count):

@@ -174,7 +174,7 @@ def test_random_model_without_a_correct_guess_counts_as_untrained():
     def compute_delta(model, generator):
         return {"head": 1e-4 * (generator.normal(target) - model["head"])}
 
-    last = train_rounds(model, compute_delta, 30, {"accuracy": 0.0, "loss": 7.6})[-1]
+    last = train_rounds(model, compute_delta, 30, {"accuracy": 0.0, "loss": 4.6})[-1]
     assert np.std(last["head"] - target) < 0.7
 
 
