@@ -38,7 +38,8 @@ Without the first bias, those two rules cost that model 0.3 to 0.5, in four runs
 **The first bias.** Normalized steps moved an output bias by 0.1 per round, although frequent and rare words differ by 7. So the layers learned the frequencies, and had to keep them against the weight decay.
 While a model guesses uniformly, the bias's delta is each word's frequency minus a constant, which the rare words reveal. One step therefore takes the loss from 7.6 to 5.3.
 The rule needs a vector whose deltas sum to 0 and whose peak is 64 times the mean frequency, so it leaves the synthetic presets alone.
-It overshoots if a few classes are very frequent and all others equally frequent; that was not measured. Discarding the momentum or the statistics after this step changed -0.1 to +0.13.
+It overshoots if a few classes are very frequent and all others equally frequent. On a linear classifier of 1,000 classes, one of which has 3% or 10% of the examples, that delayed the loss by under a round, and cost no accuracy at round 20 (one pooled run each).
+Discarding the momentum or the statistics after this step changed -0.1 to +0.13.
 
 In complete rounds the second loss was still 7.2. A copy's grid is three times the last step, so the devices trained biases of 0, 3.3 and 9.8. A zero vector's first step now leaves its grid fine.
 
@@ -47,6 +48,9 @@ In complete rounds the second loss was still 7.2. A copy's grid is three times t
 A random model of 2,000 words makes about three correct guesses in the reports of a virtual round. With none, the model counted as untrained but began at the safe rate of 0.015, and the transformer had 0.5% at round 5.
 In one LSTM run, too few guesses missed the test altogether. Its values then had to [earn their steps](value-evidence.md), and it was 0.7 behind at round 10.
 Any accuracy below chance level now counts if the loss exceeds 3.9 and no matrix looks trained.
+
+Exactly 0 is an exception, because an app can report that for a regression model. Trained linear models with a squared error of 4.9 then started fast, which multiplied their excess error by 5 to 60.
+So 0 counts only if the loss is that of a guess among as many classes as the longest axis of a matrix with 8 or more columns. A wide regression model whose loss matches that by chance, and whose columns are uncorrelated, is still mistaken.
 
 ## What did not help
 
