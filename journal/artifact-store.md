@@ -24,6 +24,8 @@ With a stalled store, `store.conf` costs the first request for each file 1 s. No
 A client could not tell a trickling CDN from a slow link, and stayed. It now leaves a body that delivers under 96 KiB in 3 s, which is a quarter of the slowest simulated link.
 A mistake costs little, because an aggregator continues at the same offset. A rule on the remaining time would have sent every slow phone's 8 MB to the aggregators. A CDN just above that rate is still kept.
 
+This timeout also woke a simulated phone that had vanished silently in a download. It repeated the download at an aggregator, and was counted as a dropout twice. Its link now refuses any further request.
+
 ## The release wave
 
 `python -m benchmarks.release_wave --cdn --wave-seconds 35 --rounds 2 --timeout-seconds 60` at 6bec307b, with the main job and the scenario of `production --small-fleet`, on an idle 32-core EPYC. Servers, phones and readers share those cores, and there is no bucket.
@@ -34,7 +36,9 @@ A mistake costs little, because an aggregator continues at the same offset. A ru
 | 3,300 | 14, 4.3, 14 s | 36, 12, 27 s | 0 | 0, 12, 0 | none |
 
 All six runs are invalid, since the simulator was 97 to 100% busy. In four, the job published nothing for 60 s before the wave began, so they have no ratio, and the other two compare with disturbed rounds.
-`production --cdn` saturated the simulator at that commit too, through its reads of the CDN's rate, which b506e2a7 reduced. Whether overloaded simulated phones also left the CDN as slow was not checked.
+`production --cdn` saturated the simulator at that commit too, through its reads of the CDN's rate, which b506e2a7 reduced.
+The rule for a slow CDN is an unlikely cause, since its timeout counts a delay of the event loop as one of 25 steps. In one run on two cores, with 400 invited of 6,000 phones and a simulator that was 100% busy,
+six rounds published without a stall, and phones left the CDN 98 times, silent dropouts included. The stall was not reproduced at full size.
 The readers verify signatures and decrypt 390 MB a second at the higher rate, so those rows do not show the servers' limit.
 
 One valid run, at 97356ad5 on two cores of a busy machine, with 150 invited of 3,000 phones and the default 92 reads a second for 45 s: the median read took 0.21 s, the 99th percentile 0.47 s, none was wrong, and `round_ratio` was 0.98.

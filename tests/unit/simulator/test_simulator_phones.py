@@ -14,7 +14,9 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from rookfl.auth.tokens import verify_device_token
+from rookfl.client.http import cdn
 from rookfl.protocol import device as wire
+from rookfl.protocol.cdn import create_file_cipher
 from rookfl.simulator.devices.clock import PhoneClock
 from rookfl.simulator.devices.pacing import LinkSpeed
 from rookfl.simulator.devices.participation import Target
@@ -26,6 +28,7 @@ from rookfl.simulator.scenario import Scenario
 from rookfl.tensors import compute_digest, encode_tensors
 
 DEVICE_KEY = "k" * 32
+CDN_KEY = bytes(16)
 MODEL_CONTENT = encode_tensors({"weight": np.zeros(25_000, np.float32)})
 
 
@@ -38,6 +41,7 @@ class ScriptedServer:
     def __init__(self):
         self.assignment_count = 0
         self.invites = False
+        self.has_cdn = False
         self.speed_test_count = 0
         self.budget_seconds = None
         self.check_ins = []
@@ -50,6 +54,7 @@ class ScriptedServer:
         self.app = web.Application()
         self.app.router.add_post(wire.CHECK_IN_PATH, self.handle_check_in)
         self.app.router.add_get(wire.MODEL_PATH, self.handle_download)
+        self.app.router.add_get(wire.CDN_FILE_PATH, self.handle_cdn_download)
         self.app.router.add_put(wire.UPDATE_PATH, self.handle_upload)
         self.app.router.add_post(wire.SPEED_TEST_PATH, self.handle_speed_test)
 
@@ -63,6 +68,9 @@ class ScriptedServer:
             digest = compute_digest(MODEL_CONTENT)
             job_url = f"{request.url.origin()}/v1/jobs/job"
             model = wire.ModelVersion(0, digest, len(MODEL_CONTENT), f"{job_url}/models/{digest}")
+            if self.has_cdn:
+                url = f"{request.url.origin()}{wire.CDN_FILE_PATH.format(name='model')}"
+                model = msgspec.structs.replace(model, cdn=wire.CdnFile(url, CDN_KEY.hex()))
             if self.invites and check_in.can_prefetch and not check_in.prefetched_digest:
                 reply = wire.Invitation("job", 1, model, {}, wire.RetryWindow(0, 0))
                 return web.Response(body=msgspec.json.encode(reply))
@@ -78,6 +86,9 @@ class ScriptedServer:
         self.download_time = time.monotonic()
         status = 206 if "Range" in request.headers else 200
         return web.Response(status=status, body=MODEL_CONTENT[request.http_range])
+
+    async def handle_cdn_download(self, request):
+        return web.Response(body=create_file_cipher(CDN_KEY).update(MODEL_CONTENT))
 
     async def handle_speed_test(self, request):
         self.speed_test_count += bool(await request.read())
@@ -207,6 +218,23 @@ async def test_invited_phone_drops_out_before_its_training(server, phase):
     assert counters.dropouts.keys() == {f"{phase}_closed"}
     assert counters.assignment_count == (phase == "download")
     assert (counters.accepted_count, server.upload_chunks) == (0, [])
+
+
+async def test_silent_dropout_does_not_leave_the_cdn_for_an_aggregator(server, monkeypatch):
+    monkeypatch.setattr(cdn, "_TIMEOUT_SECONDS", 0.5)
+    server.assignment_count, server.has_cdn = 1, True
+    dropout = {"rate": 1, "training_weight": 0, "upload_weight": 0, "silent_fraction": 1}
+    group = {"dropout": dropout, "download_mbit_per_second": {"median": 100}}
+    end_time = math.inf
+
+    def is_done(counters):
+        nonlocal end_time
+        end_time = min(end_time, time.monotonic() + 1.5) if counters.dropouts else end_time
+        return time.monotonic() > end_time
+
+    counters = await run_phones(server, is_done, group)
+    assert counters.dropouts == {"download_silent": 1}
+    assert not hasattr(server, "download_time")
 
 
 async def test_each_phone_has_its_own_connection(server):

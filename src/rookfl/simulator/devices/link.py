@@ -25,6 +25,10 @@ _LATE_UPLOAD_MARGIN_SECONDS = 1.0
 _SUCCESS_STATUSES = (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT)
 
 
+class DropoutError(Exception):
+    """Unwinds the SDK call of a phone that vanished, which closes its connection."""
+
+
 class Link:
     """The `Transport` of one phone. `start_round` must precede every transfer."""
 
@@ -48,6 +52,7 @@ class Link:
         self.deadline = 0.0
         # When the last byte of an update was sent.
         self.upload_end: Mark | None = None
+        self._has_dropped_out = False
 
     def start_round(self, behavior: Behavior, size_ratio: float, drop_out: DropOut) -> None:
         """`size_ratio` is the job's model size over the emulated one.
@@ -76,6 +81,9 @@ class Link:
         vars(self).pop("_drop_out", None)
 
     def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
+        # The SDK's timeout for a slow CDN interrupts a silent dropout, and tries an aggregator.
+        if self._has_dropped_out:
+            raise DropoutError
         if request.method == "PUT":
             return self._send_upload(request)
         if model := self.shared_models.get(request.url.rpartition("/")[2]):
@@ -126,6 +134,7 @@ class Link:
                     self._counters.prefetched_bytes += len(chunk)
             offset += len(content)
             if fraction is not None and offset >= end_offset:
+                self._has_dropped_out = True
                 await self._drop_out(phase)
             # The SDK only hashes, slices and joins the chunks, which works for any buffer.
             yield cast(bytes, content)

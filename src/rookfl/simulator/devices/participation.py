@@ -28,7 +28,7 @@ from rookfl.protocol.device import Assignment, Difference, Invitation, ModelVers
 from rookfl.protocol.errors import ProtocolError, RefusalError
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.devices.delta_sources import TrainedDeltaSource, create_delta_source
-from rookfl.simulator.devices.link import Link
+from rookfl.simulator.devices.link import DropoutError, Link
 from rookfl.simulator.devices.shared_files import SharedFiles
 from rookfl.simulator.devices.shared_model import SharedModel
 from rookfl.simulator.devices.stored_slots import StoredSlots
@@ -42,10 +42,6 @@ logger = logging.getLogger(__name__)
 
 # A phone that retries for longer holds a task, and an outage would give every phone one.
 _CHECK_IN_RETRY_TIMEOUT_SECONDS = 10.0
-
-
-class DropoutError(Exception):
-    """Unwinds the SDK call of a phone that vanished, which closes its connection."""
 
 
 @dataclass(frozen=True)

@@ -28,9 +28,8 @@ from rookfl.protocol.device import (
 from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.devices.connections import Connections, PoolFactory
-from rookfl.simulator.devices.link import Link
+from rookfl.simulator.devices.link import DropoutError, Link
 from rookfl.simulator.devices.participation import (
-    DropoutError,
     Participation,
     ProcessContext,
     Target,
