@@ -12,7 +12,7 @@ It must rise when the route changes, and stay when another language is released,
 | The device also sends the identity of its release | Apps that store only `highest_release` would get a new number in every read. Not built. |
 | The number identifies the job and its release, modulo 10^10 | Chosen. It needs no write and no further state on either side. |
 
-A routed job adds an offset, a hash of its ID, to its own number. If that is below the device's `highest_release`, multiples of 10^10 are added.
+A routed job adds an offset, a hash of its ID and its salt, to its own number. If that is below the device's `highest_release`, multiples of 10^10 are added.
 The entry job's offset is 0, so a device that was never routed sees the numbers that it always did.
 
 The costs: numbers have ten or more digits, so the reply also has `job_release`. A device that omits `highest_release` can see a lower number after a change of route.
@@ -25,4 +25,13 @@ Training routes end with their job, but a finished German job must keep serving.
 otherwise creating a job for `en-GB`, or an experiment's arm, would take the model from its phones. A stored release of format 5, and a read that declares nothing, are not routed,
 so an upgrade changes nothing for installed apps. While a routed job's record is unreadable, its devices get a retryable error and not the entry job's model.
 
-Left open: the first gate of a routed job compares with its version 0, although its devices may have a less specific route's model.
+## Three wrong answers of the first design
+
+| Reproduction | Fix | Rejected |
+|---|---|---|
+| The entry job served a model with loss 1, and the German job's version 0 had loss 3. A model with loss 2 passed its gate and replaced the better one. | The gate also compares with every other job's release that the new one would replace. The coordinator lists them in its reply to the dry run, since a client may not see those jobs. | Replacing the comparison with version 0: it saves one evaluation, but changes what `--evaluation` names. |
+| The entry job was restored first, and German phones replaced their model by the English one. | The entry job records which routes have a release. Their devices get a retryable error while that job is absent. | Refusing the restore: a routed job that has released the entry job's version must come second. |
+| A routed job was deleted and created again. A phone with its release 1 got the same number for another model, and one with release 2 got `version_behind`. | The offset includes the job's salt. | |
+
+A replaced model with other tensor names is exempt from the gate, because no evaluation accepts it. One with other shapes is not, so the gate refuses if the devices cannot score it.
+The list can have a release too many, when only several routes together hide it. A property test compares it with the releases that devices lose.

@@ -155,6 +155,8 @@ async def restore_backup(
     ] = None,
 ) -> None:
     """Restore one job, paused. It reuses no version number, round ID or release number."""
+    from rookfl.cluster.backup.directories import open_directory
+    from rookfl.cluster.backup.files import read_backup
     from rookfl.cluster.backup.restore import restore_job
     from rookfl.core.records.releases import list_pinned_models
 
@@ -182,9 +184,18 @@ async def restore_backup(
             f"Models before version {job.first_model_version} are pruned, except kept ones; "
             "`rookfl backup fetch` reads those that are saved"
         )
-    if source_ids := {model.job_id for model in list_pinned_models(job.releases)} - {job_id}:
-        for source_id in sorted(source_ids - {item.job_id for item in await client.list_jobs()}):
-            typer.echo(f"Restore job {source_id} next: it has a model that {job_id} has released")
+    reasons = {
+        model.job_id: f"it has a model that {job_id} has released"
+        for model in list_pinned_models(job.releases)
+        if model.job_id != job_id
+    }
+    if not withdraw_missing_releases:
+        route_ids = read_backup(open_directory(directory), job_id).job.releasing_route_ids or ()
+        reason = "until a job has that ID, the devices of its route keep their release"
+        reasons |= dict.fromkeys(route_ids, reason)
+    if reasons:
+        for other_id in sorted(reasons.keys() - {item.job_id for item in await client.list_jobs()}):
+            typer.echo(f"Restore job {other_id} next: {reasons[other_id]}")
     if job.config.privacy and job.state == "stopped":
         typer.echo(
             "A private job continues only in the cluster that deleted it at the backup's last "

@@ -226,6 +226,8 @@ class JobStatus(Struct, frozen=True):
     artifact_store_problem: str | None = None
     # Only in the list of all jobs.
     summary: JobSummary | None = None
+    # Only in the reply to a release's dry run: the releases with which its gate needs comparisons.
+    gate_baselines: History = ()
 
     @property
     def numbering(self) -> VersionNumbering:

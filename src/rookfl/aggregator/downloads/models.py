@@ -37,7 +37,10 @@ class ModelService:
         self, job_id: str, device_id: str, highest_release: int, profile: DeviceProfile
     ) -> device.ServedRelease:
         entry, snapshot = await self._view.read_job(job_id), self._view.snapshot
-        for blocked_id, reason in snapshot.unreadable_jobs.items():
+        # Otherwise their devices would replace their models by those of `entry`.
+        absent_ids = {*(entry.releasing_route_ids or ())}.difference(snapshot.jobs)
+        reasons = {**dict.fromkeys(absent_ids, "it is not restored"), **snapshot.unreadable_jobs}
+        for blocked_id, reason in reasons.items():
             targeting = (entry.routes or {}).get(blocked_id)
             if targeting and is_routed(targeting, device_id, profile):
                 raise UnavailableError(f"job {blocked_id!r} is blocked: {reason}")

@@ -23,7 +23,7 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_requested_config
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.queries import QueryResult
-from rookfl.core.records.releases import Gate, ModelFile, get_gate_baseline, list_gate_baselines
+from rookfl.core.records.releases import Gate, ModelFile, get_gate_baseline
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import operator as wire
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
@@ -151,8 +151,7 @@ class OperatorClient(VersionMethods, AdministrationMethods):
 
     async def _run_comparisons(self, job: JobStatus, request: wire.NewRelease) -> int:
         """Return the ID of the model's comparison with the complete release, which is the last."""
-        targeting = (job.next_config or job.config).targeting
-        for release in reversed(list_gate_baselines(job.releases, targeting)):
+        for release in reversed(job.gate_baselines):
             candidate = VersionReference(request.version, request.source_job_id)
             baseline = VersionReference(*get_gate_baseline(job.job_id, release))
             pairs = [(candidate, baseline)]

@@ -250,15 +250,16 @@ class OperatorRoutes:
     async def _run_command(
         self,
         request: web.Request,
-        command: Callable[[str, str, Any], Awaitable[None]],
+        command: Callable[[str, str, Any], Awaitable[dict[str, Any] | None]],
         argument: object,
     ) -> web.Response:
+        """Reply with the job's status, and with any fields of it that `command` returns."""
         key = get_idempotency_key(request)
         self._view.check_readiness()
         job_id = request.match_info["job_id"]
-        await command(job_id, key, argument)
+        fields = await command(job_id, key, argument)
         [status] = await self._get_statuses(request, [await self._view.get_job(job_id)])
-        return create_json_response(status)
+        return create_json_response(status | (fields or {}))
 
     async def _get_statuses(self, request: web.Request, jobs: list[Job]) -> list[dict[str, Any]]:
         snapshot, role = self._view.snapshot, request[ROLE_KEY]

@@ -24,7 +24,12 @@ from rookfl.coordinator.releases.fallbacks import (
     complete_stored_releases,
     select_fallback,
 )
-from rookfl.coordinator.releases.gate import SEARCHED_EVALUATION_COUNT, check_gate
+from rookfl.coordinator.releases.gate import (
+    SEARCHED_EVALUATION_COUNT,
+    check_gate,
+    find_exempt_digests,
+    list_baselines,
+)
 from rookfl.coordinator.releases.provenance import (
     find_privacy_conflict,
     find_targeting_conflict,
@@ -77,11 +82,12 @@ class ReleaseCommands:
 
     async def release_version(
         self, job_id: str, key: str, request: NewRelease, operator: str
-    ) -> None:
+    ) -> dict[str, History] | None:
+        """A dry run returns the `gate_baselines` of the job's status."""
         command = identify_command(key, "release", request)
         # After the first attempt took effect, a withdrawal may have let the source be deleted.
         if await self._commands.is_applied(await self._view.read_job(job_id), command):
-            return
+            return None
         if not (request.evaluation_id or request.skip_gate or request.is_dry_run):
             raise RefusalError(
                 ErrorCode.GATE_FAILED,
@@ -94,10 +100,12 @@ class ReleaseCommands:
         expires_at = asyncio.get_running_loop().time() + UPLOAD_LIFETIME_SECONDS / 2
         draft = await self._add_artifacts(job, source, record, draft, request)
         draft = await asyncio.to_thread(self._sign_release, job_id, draft)
-        evaluation, recent = None, []
+        evaluation, recent, exempt_digests = None, [], set[str]()
+        if not request.skip_gate:
+            exempt_digests = await find_exempt_digests(self._replicator, self._view.snapshot, job)
+        baselines = list_baselines(self._view.snapshot.jobs, job, exempt_digests)
         if request.evaluation_id:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
-            baselines = releases.list_gate_baselines(job.releases, job.targeting)
             if len(baselines) > 1 or request.has_quantized_copy:
                 recent_ids = get_retained_ids(job)[::-1][:SEARCHED_EVALUATION_COUNT]
                 recent = await read_evaluations(self._view.store, job, recent_ids)
@@ -122,7 +130,8 @@ class ReleaseCommands:
                 targeting=self._get_release_targeting(current, current_source) or UNSET,
             )
             if evaluation:
-                check_gate(current, release, evaluation, recent)
+                current_baselines = list_baselines(snapshot.jobs, current, exempt_digests)
+                check_gate(current, release, current_baselines, evaluation, recent)
             elif request.skip_gate:
                 self._check_flag(release, "release it through a gate, or release another version")
             history = releases.add_release(current.releases, release)
@@ -133,10 +142,11 @@ class ReleaseCommands:
 
         if request.is_dry_run:
             _apply_change(change, await self._view.get_job(job_id))
-            return
+            return {"gate_baselines": baselines}
         await wait_for_stores(self._view.snapshot, self._transport, job_id, draft)
         description = f"released version {record.version} of job {source.job_id}"
         await self._commit_history(job_id, command, description, change, operator)
+        return None
 
     async def extend_rollout(self, job_id: str, key: str, request: Rollout, operator: str) -> None:
         def change(job: Job) -> History:

@@ -1,20 +1,27 @@
 """Checks that completed comparisons cover what a new release replaces, and that they pass."""
 
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from msgspec import UNSET
+from msgspec import UNSET, structs
 
+from rookfl.coordinator.evaluations.models import read_usable_version
+from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import (
     Gate,
+    History,
     Release,
     describe_release,
     get_gate_baseline,
     list_gate_baselines,
+    list_pinned_models,
 )
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_routes import list_replaced_releases
 from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.storage.state.snapshot import Snapshot
 
 # A comparison that the request does not name must be among this many of the last evaluations.
 SEARCHED_EVALUATION_COUNT = 20
@@ -30,16 +37,51 @@ class _Comparison(NamedTuple):
     baseline_digest: str | None
 
 
+async def find_exempt_digests(replicator: BlobReplicator, snapshot: Snapshot, job: Job) -> set[str]:
+    """Return the models of other routes that the devices of `job` cannot be asked to score."""
+    if job.targeting and job.targeting.entry_job:
+        snapshot.check_readable_jobs("the gate of a routed job")
+    digests = set()
+    for model in list_pinned_models(list_replaced_releases(snapshot.jobs, job)):
+        source = snapshot.get_job(model.job_id)
+        try:
+            await read_usable_version(
+                replicator, job, source, model.version, allows_other_shapes=True
+            )
+        except RefusalError as error:
+            if error.code != ErrorCode.INVALID_MODEL:
+                raise
+            digests.add(model.digest)
+    return digests
+
+
+def list_baselines(jobs: Mapping[str, Job], job: Job, exempt_digests: Collection[str]) -> History:
+    """Return the job's own baselines, the complete release first, and then those of other routes.
+
+    An 8-bit copy is compared with another route's model, because only that job has its copy.
+    """
+    replaced = {
+        release.model.digest: structs.replace(release, artifacts=UNSET)
+        for release in list_replaced_releases(jobs, job)
+        if release.model and release.model.digest not in exempt_digests
+    }
+    return (*list_gate_baselines(job.releases, job.targeting), *replaced.values())
+
+
 def check_gate(
-    job: Job, release: Release, evaluation: FleetEvaluation, recent: list[FleetEvaluation]
+    job: Job,
+    release: Release,
+    baselines: History,
+    evaluation: FleetEvaluation,
+    recent: list[FleetEvaluation],
 ) -> None:
-    """`job` is the record that the transaction compares, so no baseline can be outdated.
+    """`job` is the record that the transaction compares, so none of its baselines is outdated.
 
     `evaluation` must compare the model with the complete release. Each other comparison must be
     one of `recent`, which has the newest first.
     """
     assert release.gate
-    first, *others = _list_comparisons(job, release)
+    first, *others = _list_comparisons(release, baselines)
     _check_evaluation(job, release.gate, evaluation, first)
     for comparison in others:
         if not (matches := [item for item in recent if _has_compared(job, item, comparison)]):
@@ -52,11 +94,11 @@ def check_gate(
         _check_evaluation(job, release.gate, match, comparison)
 
 
-def _list_comparisons(job: Job, release: Release) -> list[_Comparison]:
+def _list_comparisons(release: Release, baselines: History) -> list[_Comparison]:
     """The 8-bit copy replaces that of each served release, or else its model."""
     assert release.model
     name, comparisons = f"{release.model.job_id}:{release.model.version}", []
-    for baseline in list_gate_baselines(job.releases, job.targeting):
+    for baseline in baselines:
         digest = baseline.model.digest if baseline.model else None
         comparisons.append(_Comparison(name, release.model.digest, baseline, digest))
         if copy := release.quantized_file:

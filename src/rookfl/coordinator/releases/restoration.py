@@ -16,7 +16,7 @@ from rookfl.core.records.releases import (
     list_pinned_models,
     list_served_releases,
 )
-from rookfl.core.rounds.dependencies import is_release_flagged
+from rookfl.core.rounds.dependencies import is_release_flagged, remove_routes
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state.version_recovery import RebuildingVersionIndex
@@ -150,5 +150,7 @@ async def remove_missing_releases(
         fallback = await select_fallback(jobs, history, has_files)
         unix_time = view.get_unix_time()
         history = releases.withdraw_release(history, history[-1].number, unix_time, fallback)
+    if may_withdraw:
+        job = remove_routes(job, (job.routes or {}).keys() - jobs.keys())
     remaining = (item for item in history if item.is_withdrawn or not describe_absence(item))
     return structs.replace(job, releases=tuple(remaining))

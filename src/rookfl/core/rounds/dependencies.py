@@ -4,7 +4,7 @@ Retention, pruning, deletion and restoration all decide from `list_dependencies`
 """
 
 import functools
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple
 
 from msgspec import UNSET, structs
@@ -13,6 +13,7 @@ from rookfl.core.quality.checks import list_needed_versions
 from rookfl.core.records.releases import Release, list_pinned_models, list_served_releases
 from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.settings.targeting import TargetingConfig
 
 DependencyKind = Literal[
     "served_release",
@@ -90,13 +91,20 @@ def update_pins(source: Job, dependents: Iterable[Job]) -> Job:
 
 def update_route(entry: Job, job: Job) -> Job:
     """Return `entry` with the current route of `job`, or `entry` itself if it has that."""
-    routes = dict(entry.routes or {})
+    routes, releasing_ids = dict(entry.routes or {}), {*(entry.releasing_route_ids or ())}
     routes.pop(job.job_id, None)
-    has_devices = not job.is_finished or list_pinned_models(job.releases)
-    if job.targeting and job.targeting.entry_job == entry.job_id and has_devices:
-        routes[job.job_id] = job.targeting
-    is_current = routes == (entry.routes or {})
-    return entry if is_current else structs.replace(entry, routes=routes or UNSET)
+    releasing_ids.discard(job.job_id)
+    if job.targeting and job.targeting.entry_job == entry.job_id:
+        if list_pinned_models(job.releases):
+            releasing_ids.add(job.job_id)
+        if job.job_id in releasing_ids or not job.is_finished:
+            routes[job.job_id] = job.targeting
+    return _replace_routes(entry, routes, releasing_ids)
+
+
+def remove_routes(entry: Job, job_ids: Collection[str]) -> Job:
+    routes = {key: item for key, item in (entry.routes or {}).items() if key not in job_ids}
+    return _replace_routes(entry, routes, routes.keys() & {*(entry.releasing_route_ids or ())})
 
 
 def list_changed_sources(jobs: Mapping[str, Job], job: Job) -> list[Job]:
@@ -155,11 +163,17 @@ def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
             for release in job.releases
             if all(model.job_id != job_id for model in list_pinned_models([release]))
         )
-        routes = {key: item for key, item in (job.routes or {}).items() if key != job_id} or UNSET
-        changed = structs.replace(job, release_pins=pins, releases=history, routes=routes)
+        changed = structs.replace(remove_routes(job, [job_id]), release_pins=pins, releases=history)
         if job.job_id != job_id and changed != job:
             changed_jobs.append(changed)
     return changed_jobs
+
+
+def _replace_routes(entry: Job, routes: dict[str, TargetingConfig], releasing_ids: set[str]) -> Job:
+    job_ids = tuple(sorted(releasing_ids))
+    if (routes, job_ids) == (entry.routes or {}, entry.releasing_route_ids or ()):
+        return entry
+    return structs.replace(entry, routes=routes or UNSET, releasing_route_ids=job_ids or UNSET)
 
 
 def _get_needed_versions(job: Job, source_id: str) -> set[int]:

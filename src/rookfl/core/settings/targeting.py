@@ -148,12 +148,16 @@ def covers_targeting(conditions: TargetingConfig, targeting: TargetingConfig | N
     )
 
 
+def are_disjoint(first: TargetingConfig, second: TargetingConfig) -> bool:
+    return _excludes_devices(first, second) or _excludes_devices(second, first)
+
+
 def find_conflict(first: TargetingConfig, second: TargetingConfig) -> str | None:
     """Return the experiment or entry job in which one device could belong to both, if any.
 
     Among an entry job's routes, the most specific locale wins. That would bias an experiment.
     """
-    if _excludes_devices(first, second) or _excludes_devices(second, first):
+    if are_disjoint(first, second):
         return None
     if first.experiment and first.experiment == second.experiment:
         return f"experiment {first.experiment!r}"

@@ -1,5 +1,6 @@
 """The release and the number that a device gets through an entry job."""
 
+import itertools
 import random
 
 import pytest
@@ -10,7 +11,7 @@ from rookfl.core.records import releases
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.releases import Release, ReleasedModel
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.release_routes import route_release
+from rookfl.core.rounds.release_routes import list_replaced_releases, route_release
 from rookfl.core.settings.targeting import DeviceProfile, TargetingConfig
 from tests.unit.aggregator.test_check_in_decision import RECORD
 
@@ -80,6 +81,43 @@ def test_number_rises_exactly_when_the_served_release_changes(seed):
             seen[device_id] = routed.device_number, identity
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_gate_baselines_are_the_releases_that_devices_lose(seed):
+    generator, jobs = random.Random(seed), {"entry": create_job("entry")}
+    conditions = [{"locales": (item,)} for item in ("en", "en-GB", "zh", "zh-Hans", "zh-TW")]
+    conditions += [{"locales": ("en", "zh-Hant")}, {"min_app_version": "3"}]
+    for index, keys in enumerate(generator.choices(conditions, k=6)):
+        jobs[str(index)] = create_job(str(index), **keys)
+    locales = "en_US", "en_GB", "zh_CN", "zh_TW", "zh_HK", "zh_Latn", "fr"
+    devices = list(itertools.product("abcdefgh", locales, "23"))
+
+    def list_models():
+        entry = jobs["entry"]
+        return [
+            route_release(entry, jobs.values(), device_id, 0, DeviceProfile(*profile)).release.model
+            for device_id, *profile in devices
+        ]
+
+    for unix_time in range(1, 15):
+        job, before = generator.choice(list(jobs.values())), list_models()
+        baselines = {item.model for item in list_replaced_releases(jobs, job)}
+        jobs[job.job_id] = add_release(job, unix_time)
+        changed = (old for old, new in zip(before, list_models(), strict=True) if old != new)
+        assert baselines == {model for model in changed if model and model.job_id != job.job_id}
+
+
+def test_gate_baselines_include_staged_releases_and_partial_routes():
+    entry = add_release(add_release(create_job("entry"), 1), 2, percentage=50)
+    arms = [create_job(str(a), experiment="rate", arm=(a, a + 50)) for a in (0, 50)]
+    jobs = {job.job_id: job for job in (entry, add_release(arms[0], 3), arms[1])}
+
+    def list_versions(job):
+        return [item.model.version for item in list_replaced_releases(jobs, job)]
+
+    assert list_versions(create_job("de", locales=("de",))) == [3, 1, 2]
+    assert [list_versions(arm) for arm in arms] == [[], [1, 2]]
+
+
 def test_routes_apply_app_versions_and_ignore_earlier_apps_and_releases():
     entry = add_release(create_job("entry"), 1)
     new_apps = add_release(create_job("new", min_app_version="3"), 2)
@@ -104,3 +142,14 @@ def test_cluster_that_lacks_a_routed_release_is_behind():
     before = add_release(create_job("de", locales=("de",)), 1)
     highest = route_release(entry, [add_release(before, 2)], "a", 10**12, profile).device_number
     assert route_release(entry, [before], "a", highest, profile).device_number == highest - 1
+
+
+@pytest.mark.parametrize("release_count", [1, 2])
+def test_new_job_with_the_id_of_a_deleted_route_has_higher_numbers(release_count):
+    entry, profile = create_job("entry"), DeviceProfile("de")
+    deleted = create_job("de", locales=("de",))
+    job = add_release(structs.replace(deleted, salt="new"), 9)
+    for unix_time in range(release_count):
+        deleted = add_release(deleted, unix_time)
+    highest = route_release(entry, [deleted], "a", 0, profile).device_number
+    assert route_release(entry, [job], "a", highest, profile).device_number > highest
