@@ -83,7 +83,8 @@ def test_every_configuration_key_is_documented(config_type, page_names):
 def test_every_field_of_a_reply_or_manifest_is_documented(record_type):
     documented_keys = set(re.findall(r"`(\w+)`", read_prose(DOCS_DIRECTORY / "records.md")))
     other_pages = "config", "next_config", "pending_evaluations", "regression", "releases"
-    keys = collect_keys(inspect.type_info(record_type), other_pages)
+    # `gate_baselines` has the type of `releases`.
+    keys = collect_keys(inspect.type_info(record_type), (*other_pages, "gate_baselines"))
     assert keys - documented_keys - {*MANAGED_KEYS} == set()
 
 
