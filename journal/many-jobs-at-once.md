@@ -25,7 +25,7 @@ The other 56 had a change of the leader or a moved shard, and took up to three t
 |---|---|
 | One Python process delayed all packets between the regions. Beyond about 150 MB/s etcd's packets queued behind checkpoints, and link tests set healthy nodes aside. | The benchmark has eight, in sessions of their own. With `sched_autogroup`, the first had shared one weight with 39 simulator processes. |
 | The cluster's leader led every job for its first three rounds. | A job whose model has 4 MiB moves from its first invitation on. |
-| Jobs that start together close together. When the 15 small ones did, coordinators missed their heartbeats, and the first of eight elections followed. Nothing limited their concurrent optimizers. | Two steps run at a time, and a step waits at most 10 s. This came after the third run. |
+| Jobs that start together close together. When the 15 small ones did, coordinators missed their heartbeats, and the first of eight elections followed. Nothing limited their concurrent optimizers. | Two steps run at a time, and a step waits at most 10 s. This came after the third run. Private jobs at first bypassed the limit (`tests/state_machine/test_optimizer_steps.py`). A plugin has its own process, and takes no slot. |
 | After one late follower all five coordinators derived, for a minute: 4.2 derivations per version instead of 3. | That needs a hedge that has won. The hedge also waits for half of the leader's own time. |
 | Each coordinator polled each node's activity, 58 requests a second. | The cluster's leader does, and relays. The others poll every node each 10 s. Polling only while viewed would lose a dead aggregator's counts. |
 | Each job's status searched for the time at which all jobs fill the disk. | The result is kept until an input changes. |

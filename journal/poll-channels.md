@@ -33,3 +33,4 @@ Both are now kept, and the first that answers is used.
 A value that a member has stored for over 1 s was confirmed by two others. That time counts from the start of the previous read, so it includes a heartbeat's interval,
 two transactions and the last confirmation. Across regions, one slow reply kept a node in that state: aggregators sent 134 confirmations for 52 transactions a second.
 With 3 s they sent 17 for 64, in a run that also had the other changes. **The price:** a bit that flips on a member's disk in those 2 further seconds is read unconfirmed.
+A review kept it: job and version records have a checksum, and the watch, which delivers most changes, was never confirmed.
