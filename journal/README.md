@@ -259,6 +259,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
 - [busy-leader-is-deposed](bugs/busy-leader-is-deposed.md): A busy leader was deposed, and then each successor
 - [ca-file-with-byte-order-mark](bugs/ca-file-with-byte-order-mark.md): A byte order mark in `ca.pem` crashed a local cluster's readiness check
+- [cancelled-close-empties-increment](bugs/cancelled-close-empties-increment.md): A cancelled close request left uploads out of an increment
 - [cancelled-training-overlaps-next-call](bugs/cancelled-training-overlaps-next-call.md): A cancelled training function changed the next call's update
 - [census-copies-are-outdated](bugs/census-copies-are-outdated.md): The other aggregators' copies of the census are outdated
 - [census-keeps-decoded-check-ins](bugs/census-keeps-decoded-check-ins.md): Ignored attributes inflate the census's memory and replication

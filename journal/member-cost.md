@@ -35,6 +35,10 @@ A figure is a process's whole CPU time over its requests. `benchmarks.production
 simulator-cost.md had rejected the last one, because it delays an assignment by 6 ms on average. A saturated process delays it by seconds.
 The delay counts against the product, and no phone's link changed.
 
+**Short downloads now delay check-ins,** because their first turn is in the same queue. While 450 loopback connections repeated a download of 240 KB over TLS, a check-in on a new connection
+took a median of 600 and 100 ms in two runs on a busy machine, against 29 and 51 ms at d4def0b. With 4 MB it took 44 and 48 ms, against 27 and 35. None failed, and the longest took 0.76 s.
+A shorter first turn would bound that, but the wait for the second would then lower the speed that a device measures. It was not tried.
+
 ## Tried or considered, and left out
 
 | Option | Result |
