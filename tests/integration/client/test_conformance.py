@@ -53,6 +53,29 @@ def test_client_matches_the_slot_vectors(language):
     assert read_output_lines(*command, SLOT_FILE) == expected
 
 
+def test_kotlin_refuses_an_invalid_query_state_whatever_the_values(tmp_path):
+    """A failure for only some values would reveal them to the servers, without noise."""
+
+    def create_case(kind, value, words=(), **settings):
+        query = {"kind": kind, "bounds": [], "categories": [], "max_word_size": 24} | settings
+        state = {"query": query, "seed": 0, "round_index": 4, "words": words}
+        return {"state": state, "value": value}
+
+    cases = [
+        create_case("heavy-hitters", "secret", ["a"] * 4095 + ["secret"]),
+        create_case("heavy-hitters", "secret", ["a"] * 4096 + ["secret"]),
+        create_case("heavy-hitters", "secret", max_word_size=None),
+        create_case("histogram", "secret", categories=["a"] * 1024 + ["secret"]),
+        create_case("histogram", 2000, bounds=list(range(1024))),
+        create_case("mean", 1, bounds=[2, 0]),
+        create_case("mean", 1, bounds=[0]),
+        create_case("mean", 1e308, bounds=[0, 1e308]),
+    ]
+    (path := tmp_path / "cases.json").write_text(json.dumps(cases))
+    lines = read_output_lines(*build_kotlin_client(), "rookfl.CheckQueryStatesKt", path)
+    assert lines == ["true true"] + ["false false"] * 7
+
+
 def test_kotlin_matches_the_vectors():
     names = read_output_lines(*build_kotlin_client(), "rookfl.CheckVectorsKt", VECTOR_FILE)
     assert names == [vector["name"] for vector in VECTORS]

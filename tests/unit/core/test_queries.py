@@ -85,6 +85,15 @@ def test_no_values_exceed_the_norm_that_the_noise_covers(query, round_index):
 
 
 @pytest.mark.parametrize(
+    ("bounds", "values"),
+    [((math.nextafter(0.1, 0), 0.1), [5] * 3), ((0.1, 0.1 + 1e-11), [np.float32(0.1)])],
+)
+def test_rounding_error_of_a_mean_does_not_exceed_the_norm(bounds, values):
+    state = QueryState(QueryConfig("mean", 1, bounds=bounds), "query", 0)
+    assert create_vector(state, values, np.random.default_rng(0))[1] == pytest.approx(0.5**0.5)
+
+
+@pytest.mark.parametrize(
     ("query", "values"),
     [
         (MEAN, ["secret"]),
@@ -129,6 +138,16 @@ def test_error_bounds_cover_the_true_value(query, expected):
     errors, bounds = np.array([(abs(row.value - expected), row.error_bound) for row in rows]).T
     assert np.mean(errors <= bounds) >= 0.9
     assert np.mean(bounds) < 5 * np.mean(errors)
+
+
+def test_error_bounds_cover_a_value_that_only_the_heaviest_devices_have():
+    generator, state = np.random.default_rng(0), QueryState(HISTOGRAM, "query", 0, round_index=1)
+    weights, is_covered = [0.25] * 900 + [1.0] * 100, []
+    for count in generator.binomial(100, 0.2, 300):
+        total = RoundSum(np.array([count, 0.0]), 0.0, weights)
+        row = advance_state(state, {}, total)[0].result.rows[0]
+        is_covered.append(abs(row.value - 0.2 * 100 / sum(weights)) <= row.error_bound)
+    assert np.mean(is_covered) >= 0.93
 
 
 @pytest.mark.parametrize(

@@ -68,7 +68,8 @@ def _select_buckets(strengths: Values, solved_buckets: set[int]) -> list[int]:
 def _list_rows(state: QueryState, total: RoundSum) -> list[QueryRow]:
     query, weight = state.query, math.fsum(total.weights)
     shares, noise = (total.values / weight).tolist(), total.noise_deviation / weight
-    effective_count = weight * weight / math.fsum(item * item for item in total.weights)
+    # Kish's effective size is too large if the values differ most among the heaviest devices.
+    effective_count = weight / max(total.weights)
     if query.kind == "mean":
         return [_estimate_mean(query, shares, noise, effective_count)]
 

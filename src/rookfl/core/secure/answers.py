@@ -106,7 +106,8 @@ def create_vector(
     if state.stage == "mean":
         low, high = query.bounds
         mean = math.fsum(min(max(value, low), high) for value in checked) / len(checked)
-        vector[:2] = 1, 2 * (mean - low) / (high - low) - 1
+        # Rounding can put the mean outside narrow bounds, above all that of float32 values.
+        vector[:2] = 1, 2 * (min(max(mean, low), high) - low) / (high - low) - 1
         return vector / math.sqrt(2)
     if state.stage == "histogram":
         indices = {name: index for index, name in enumerate(query.categories)}

@@ -2,6 +2,7 @@
 package rookfl.secure
 
 import java.security.SecureRandom
+import kotlin.math.abs
 import kotlin.math.max
 import kotlin.math.sqrt
 import org.json.JSONArray
@@ -14,6 +15,7 @@ internal const val QUERY_TASK = "query"
 private const val STATE_TENSOR_NAME = "query_state"
 private const val BUCKET_COUNT = 31_744
 private const val MAX_WORD_COUNT = 128
+private const val MAX_BOUND = 1e12
 private const val LOW_BITS = 0xFFFFFFFFL
 private val ANSWER_PLAN_FIELDS = setOf("task", "max_norm", "subject_digests", "unit", "max_weight")
 private val HEAVY_HITTER_STAGES = listOf("locate", "spell", "spell", "spell", "count")
@@ -67,13 +69,32 @@ internal class AnswerEncoder(private val descriptor: Descriptor, secure: JSONObj
     }
 }
 
-private class QueryState(private val fields: JSONObject) {
+/** Construction reads and checks every field, because servers would see a failure that depends on values. */
+internal class QueryState(fields: JSONObject) {
     val query: JSONObject = fields.getJSONObject("query")
     private val kind = query.getString("kind")
     private val roundIndex = fields.getInt("round_index")
     private val seed = fields.getLong("seed")
     private val bounds = query.getJSONArray("bounds").run { List(length(), ::getDouble) }
+    private val maxWordSize = query.getInt("max_word_size")
+    private val categoryIndices = indexStrings(query.getJSONArray("categories"))
+    private val wordIndices = indexStrings(fields.getJSONArray("words"))
+    private val buckets = fields.optJSONArray("buckets")?.run { List(length(), ::getLong).toSet() }
     val stage: String? = if (kind == "heavy-hitters") HEAVY_HITTER_STAGES.getOrNull(roundIndex) else kind
+
+    init {
+        val valueCount = STAGE_SIZES[stage]?.first ?: 0
+        val isValid =
+            when (stage) {
+                "mean" -> bounds.size == 2
+                "histogram" -> max(bounds.size, query.getJSONArray("categories").length()) < valueCount
+                else -> fields.getJSONArray("words").length() <= valueCount
+            }
+        checkSafety(isValid) { "the state's bounds, categories or words do not fit the stage $stage" }
+        checkSafety(bounds.all { abs(it) <= MAX_BOUND } && bounds.zipWithNext().all { (a, b) -> a < b }) {
+            "the state's bounds are invalid; expected ascending numbers of magnitude at most $MAX_BOUND"
+        }
+    }
 
     /** Returns a vector whose norm is at most 1. No message has a value, because logs are uploaded. */
     fun createVector(values: Collection<Any>): DoubleArray {
@@ -94,9 +115,10 @@ private class QueryState(private val fields: JSONObject) {
                     sqrt(2.0)
                 }
                 "histogram" -> {
-                    val indices = indexStrings(query.getJSONArray("categories"))
                     for (number in numbers) vector[bounds.count { it <= number }]++
-                    for (text in values.filterIsInstance<String>()) vector[indices[text] ?: indices.size]++
+                    for (text in values.filterIsInstance<String>()) {
+                        vector[categoryIndices[text] ?: categoryIndices.size]++
+                    }
                     values.size.toDouble()
                 }
                 else -> {
@@ -108,19 +130,17 @@ private class QueryState(private val fields: JSONObject) {
     }
 
     private fun addWords(vector: DoubleArray, words: Set<String>) {
-        val listed = indexStrings(fields.getJSONArray("words"))
-        val buckets = fields.optJSONArray("buckets")?.run { List(length(), ::getLong).toSet() }
         val selected =
             words.filter {
                 val bytes = it.toByteArray()
                 // A lone surrogate has no UTF-8 encoding.
-                val isValid = bytes.size in 1..query.getInt("max_word_size") && String(bytes) == it
-                if (stage == "count") it in listed
+                val isValid = bytes.size in 1..maxWordSize && String(bytes) == it
+                if (stage == "count") it in wordIndices
                 else isValid && buckets?.contains(computeBucket(bytes)) != false
             }
         for (word in selected.shuffled(SecureRandom()).take(MAX_WORD_COUNT)) {
             when (stage) {
-                "count" -> vector[listed.getValue(word)]++
+                "count" -> vector[wordIndices.getValue(word)]++
                 "locate" -> vector[computeBucket(word.toByteArray()).toInt()]++
                 else -> addSpelling(vector, word.toByteArray())
             }
