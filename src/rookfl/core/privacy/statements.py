@@ -42,9 +42,12 @@ def create_statement(release: Release) -> PrivacyStatement:
     delta = float(Context(3, ROUND_CEILING).create_decimal(f"{provenance.spent_delta:.12g}"))
     guarantee = [
         f"This model was trained with device-level differential privacy, at epsilon {epsilon:g} "
-        f"and delta {delta:g}. That is the sum over every training job from which it derives.",
-        "If all that one device contributed had been replaced by zeros, the probability of any "
-        f"set of resulting models would change by at most a factor of e^{epsilon:g}, plus delta.",
+        f"and delta {delta:g}. That is the sum over every training job from which it derives. "
+        # No record links a vocabulary file or an uploaded model to the query that found its words.
+        "If queries on these devices chose its vocabulary, add their epsilon and delta.",
+        "If all that one device contributed to the training had been replaced by zeros, the "
+        "probability of any set of resulting models would change by at most a factor of "
+        f"e^{epsilon:g}, plus delta.",
     ]
     assumptions = [
         "The model from which the first job started contains no data of these devices.",

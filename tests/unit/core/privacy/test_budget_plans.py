@@ -153,6 +153,7 @@ def test_statement_covers_the_whole_lineage_and_its_weakest_job():
     both, mixed = (create_statement(create_release(first, secure)) for first in (secure, private))
 
     assert (both.epsilon, both.delta) == (mixed.epsilon, mixed.delta) == (4, 2e-9)
+    assert "chose its vocabulary, add their epsilon and delta" in both.guarantee[0]
     assert "against the training servers" in both.guarantee[-1]
     assert "servers" not in " ".join(mixed.guarantee)
     assert "saw the devices' updates" in mixed.assumptions[-1]
