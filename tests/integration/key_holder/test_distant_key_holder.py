@@ -1,7 +1,8 @@
-"""A key holder that answers later than the others still joins the attempt."""
+"""Key holders that answer late still join the attempt, and their registrations count."""
 
 import asyncio
 
+from testkit.waiting import wait_until
 from tests.integration.key_holder.holder_harness import holder_cluster, holders  # noqa: F401
 
 
@@ -15,3 +16,17 @@ async def test_attempt_includes_a_holder_with_a_long_round_trip(holders):  # noq
 
     connection.send_request = send_delayed_request
     assert (await holders.open_attempt()).holder_indices == [0, 1, 2, 3]
+
+
+async def test_report_is_counted_once_although_its_upload_has_ended(holders):  # noqa: F811
+    """The count tells an aggregator a backlog from an outage."""
+    descriptor = await holders.open_attempt()
+    late, timely = holders.create_reports(descriptor, 2)
+    upload = asyncio.create_task(
+        holders.client.register_report(descriptor, *late.entry, late.device_id)
+    )
+    await asyncio.sleep(0)
+    assert upload.cancel()
+    await holders.register_reports(descriptor, [timely])
+    await wait_until(lambda: holders.client.registration_count >= 2)
+    assert holders.client.registration_count == 2
