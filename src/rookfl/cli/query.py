@@ -26,7 +26,8 @@ app = typer.Typer(help="Find common words, histograms and means on devices.", no
 Kind = enum.StrEnum("Kind", {name: name for name in get_args(QueryKind)})  # type: ignore[misc]
 NameArgument = Annotated[str, typer.Argument(help="The query's job ID, by which apps allow it.")]
 
-_CONTROL_CHARACTER = re.compile("[\x00-\x1f\x7f-\x9f\u2028\u2029]")
+# With the bidirectional controls, which would reorder the letters that a reviewer sees.
+_CONTROL_CHARACTER = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 
 
 @app.command("create")

@@ -25,7 +25,7 @@ from tests.programs import build_kotlin_client
 # A few devices outweigh only the noise of a useless budget.
 EPSILON = 1000
 MARKUP = "<b>\x1b[2J"
-WORDS = ["yeet", "größe", "こんにちは", "🙂", "x" * 24, MARKUP]
+WORDS = ["yeet", "größe", "こんにちは", "🙂", "x" * 24, MARKUP, "\u202eabc"]
 
 
 @pytest.fixture(scope="module")
@@ -80,9 +80,12 @@ async def test_words_are_found_despite_a_failover_and_stay_text(job, cluster, tr
 
     result = await job.operator.get_query_result(job.job_id)
     assert sorted(row.label for row in result.rows) == sorted(WORDS)
-    assert [row.value for row in result.rows] == pytest.approx([7 / 8 / math.sqrt(6)] * 6, abs=0.03)
+    assert [row.value for row in result.rows] == pytest.approx([7 / 8 / math.sqrt(7)] * 7, abs=0.03)
     assert await verify_history(job.operator, job.job_id, 5)
-    table = await run_command(job, "query", "result", job.job_id)
+    table = await run_command(
+        job, "query", "result", job.job_id, "--words-file", tmp_path / "words"
+    )
+    assert sorted((tmp_path / "words").read_text("utf-8").split()) == sorted(WORDS[:5])
     assert "<b>\\x1b[2J" in table
     url = f"{cluster.operator_urls[0]}/dashboard/content?job={job.job_id}"
     page = (await send_request(transport, "GET", url, cluster.operator_token)).body.decode()
@@ -201,25 +204,29 @@ async def test_vocabulary_files_remap_a_source_and_the_model_records_the_list(jo
         await create_child("child", job.job_id, **files)
 
 
-@pytest.mark.parametrize(
-    ("kind", "settings", "values", "expected"),
-    [
-        ("heavy-hitters", {}, [*WORDS[1:5], "y" * 25], dict.fromkeys(WORDS[1:5], 0.5)),
-        ("histogram", {"bounds": (2,)}, [1, 2, 2.5, 9], {"[-inf, 2)": 0.25, "[2, inf)": 0.75}),
-        ("histogram", {"categories": ("a",)}, ["a", "a", "a", "b"], {"a": 0.75, None: 0.25}),
-        ("mean", {"bounds": (-1, 1)}, [0, 7], {"mean": 0.5}),
-    ],
-)
-async def test_kotlin_devices_answer(job, tmp_path, kind, settings, values, expected):
+async def answer_with_kotlin(job, directory, kind, settings, values):
     await create_query(job, 4, kind, **settings)
     tokens, variables = enroll_processes(
         job.cluster, 4 * len(QueryConfig(kind, 1, **settings).stages)
     )
     command = [*build_kotlin_client(), "-XX:TieredStopAtLevel=1", "rookfl.TestDeviceKt"]
-    arguments = command, job.job_id, job.cluster.device_urls, tokens, tmp_path
+    arguments = command, job.job_id, job.cluster.device_urls, tokens, directory / job.job_id
     options = {"variables": variables, "queries": [job.job_id], "values": values}
     async with start_device_process(*arguments, **options) as process:
         assert (await read_events(process, "answering"))[-1]["kind"] == kind
         result = await job.operator.get_query_result(job.job_id, WAIT_TIMEOUT_SECONDS)
+    return {row.label: row.value for row in result.rows}
 
-    assert {row.label: row.value for row in result.rows} == pytest.approx(expected, abs=0.08)
+
+async def test_kotlin_devices_answer_concurrent_queries_of_every_kind(cluster, transport, tmp_path):
+    cases = [
+        ("heavy-hitters", {}, [*WORDS[1:5], "y" * 25], dict.fromkeys(WORDS[1:5], 0.5)),
+        ("histogram", {"bounds": (2,)}, [1, 2, 2.5, 9], {"[-inf, 2)": 0.25, "[2, inf)": 0.75}),
+        ("histogram", {"categories": ("a",)}, ["a", "a", "a", "b"], {"a": 0.75, None: 0.25}),
+        ("mean", {"bounds": (-1, 1)}, [0, 7], {"mean": 0.5}),
+    ]
+    await asyncio.to_thread(build_kotlin_client)
+    results = await asyncio.gather(
+        *(answer_with_kotlin(Job(cluster, transport), tmp_path, *case[:3]) for case in cases)
+    )
+    assert results == [pytest.approx(case[3], abs=0.08) for case in cases]
