@@ -14,7 +14,7 @@ from rookfl.cli.job.control import read_initial_model
 from rookfl.cli.job.status import warn_of_full_disk
 from rookfl.cli.portfolio_file import PortfolioJob, read_portfolio
 from rookfl.protocol.errors import RefusalError
-from rookfl.protocol.portfolio import JobChange
+from rookfl.protocol.portfolio import MAX_FILE_BYTES, JobChange
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -33,11 +33,15 @@ async def apply_portfolio(
 ) -> None:
     """Create and update every job of a file. Other jobs stay, and a repetition has no effect."""
     jobs = read_portfolio(portfolio_file)
+    configs = {job_id: job.config for job_id, job in jobs.items()}
     try:
-        steps = await client.plan_portfolio({job_id: job.config for job_id, job in jobs.items()})
+        steps = await client.plan_portfolio(configs)
+        new_jobs = {step.job_id: jobs[step.job_id] for step in steps if step.is_new}
+        # Only the plan tells which jobs are new. The files of the others may be deleted.
+        if files := _read_vocabularies(portfolio_file, new_jobs):
+            await client.plan_portfolio(configs, files)
     except RefusalError as error:
         raise CommandError(f"{portfolio_file}: {error.message}") from error
-    new_jobs = {step.job_id: jobs[step.job_id] for step in steps if step.is_new}
     models = _read_models(portfolio_file, new_jobs) if new_jobs else {}
     status = None
     for step in steps:
@@ -56,6 +60,23 @@ async def apply_portfolio(
         print("Dry run: nothing was changed")
     if status:
         warn_of_full_disk(status)
+
+
+def _read_vocabularies(portfolio_file: Path, jobs: Mapping[str, PortfolioJob]) -> dict[str, bytes]:
+    files: dict[str, bytes] = {}
+    for job_id, job in jobs.items():
+        for name, path in job.config.source.files.items() if job.config.source else ():
+            prefix = f"{portfolio_file}: jobs.{job_id}: source.{name}_file"
+            try:
+                with (portfolio_file.parent / path).open("rb") as file:
+                    files[path] = file.read(MAX_FILE_BYTES + 1)
+            except OSError as error:
+                raise CommandError(f"{prefix}: {error}") from error
+            if sum(map(len, files.values())) > MAX_FILE_BYTES:
+                raise CommandError(
+                    f"{prefix}: the new jobs' vocabulary files exceed {MAX_FILE_BYTES} bytes in all"
+                )
+    return files
 
 
 def _read_models(portfolio_file: Path, jobs: Mapping[str, PortfolioJob]) -> dict[str, bytes]:

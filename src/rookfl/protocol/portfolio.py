@@ -2,18 +2,22 @@
 
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from rookfl.core.settings.base import Settings
 
 # POST changes nothing.
 PLAN_PATH = "/v1/portfolio/plan"
 MAX_JOB_COUNT = 256
+# Of all `Portfolio.files`.
+MAX_FILE_BYTES = 32 * 2**20
 
 
-class Portfolio(Settings, frozen=True):
+class Portfolio(Settings, frozen=True, omit_defaults=True):
     # By job ID: the job file as JSON. An omitted key has its default, also in an existing job.
     jobs: dict[str, dict[str, Any]]
+    # By the path in a new job's `source`. The vocabulary of a job without them is not checked.
+    files: dict[str, bytes] = field(default_factory=dict)
 
 
 class JobChange(Struct, frozen=True):

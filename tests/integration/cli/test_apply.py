@@ -57,13 +57,15 @@ async def test_file_creates_and_updates_jobs_and_deletes_none(portfolio):
     (portfolio.path.parent / "model.safetensors").unlink()
     assert (await portfolio.apply_text(portfolio.example)).split()[::2] == ["unchanged"] * 3
 
+    (portfolio.path.parent / "old").write_text("a\nb\n")
+    (portfolio.path.parent / "new").write_text("b\nc\na\n")
     # The new job takes a locale that a job later in the file gives up.
     text = """
         [defaults]
         cohort_size = 600
         targeting.entry_job = "@keyboard"
         [jobs.@british]
-        source = { job_id = "@en", version = 0 }
+        source = {job_id = "@en", version = 0, old_vocabulary_file = "old", vocabulary_file = "new"}
         targeting.locales = ["en-GB"]
         [jobs.@en-gb]
         targeting.locales = ["en-IE"]
@@ -77,6 +79,7 @@ async def test_file_creates_and_updates_jobs_and_deletes_none(portfolio):
 
     await portfolio.operator.pause_job(portfolio.prefix + "en")
     await portfolio.apply_text(text)
+    (portfolio.path.parent / "new").unlink()
     changed = await portfolio.read_configs()
     assert changed["keyboard"] == configs["keyboard"]
     assert (changed["en"].cohort_size, changed["en"].quorum) == (600, 300)
@@ -92,6 +95,10 @@ async def test_invalid_last_job_changes_nothing(portfolio):
     (portfolio.path.parent / "damaged.safetensors").write_bytes(b"damaged")
     valid_change = portfolio.example.replace("priority = 30", "priority = 31")
     new_job = '[jobs.@de]\ntargeting.locales = ["de"]\n'
+    # The model has two rows.
+    for name, content in {"old": "a\nb\n", "repeated": "a\na\n", "disjoint": "c\n"}.items():
+        (portfolio.path.parent / name).write_text(content)
+    source = 'source = {job_id = "@en", version = 0, old_vocabulary_file = "old", vocabulary_file ='
     exchange = valid_change.replace('["en"]', "X").replace('["en-GB"]', '["en"]')
     for text, expected in [
         (valid_change + "control_variates = true", "jobs.en-gb: control_variates is fixed"),
@@ -101,6 +108,9 @@ async def test_invalid_last_job_changes_nothing(portfolio):
         (valid_change + new_job + 'initial_model = "absent"', "jobs.de: initial_model"),
         (valid_change + new_job + 'initial_model = "damaged.safetensors"', "jobs.de: initial_m"),
         (valid_change + new_job + 'source = {job_id = "@en", version = 9}', "jobs.de: "),
+        (valid_change + new_job + source + '"absent"}', "jobs.de: source.vocabulary_file"),
+        (valid_change + new_job + source + '"repeated"}', "the word 'a' more than once"),
+        (valid_change + new_job + source + '"disjoint"}', "jobs.de: source: the old and the new"),
         (valid_change + new_job + "secure_aggregation = {}", "needs key holders"),
         (exchange.replace("X", '["en-GB"]'), "the jobs en, en-gb needs what another"),
     ]:

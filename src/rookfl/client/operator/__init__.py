@@ -74,10 +74,16 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         """Apply the JSON merge patch `changes` from the next round on. None restores a default."""
         return await self._send_command("PATCH", wire.CONFIG_PATH, job_id, changes)
 
-    async def plan_portfolio(self, configs: Mapping[str, JobConfig]) -> list[JobChange]:
-        """Return the steps that give each job its settings, in a valid order. Changes nothing."""
+    async def plan_portfolio(
+        self, configs: Mapping[str, JobConfig], files: Mapping[str, bytes] | None = None
+    ) -> list[JobChange]:
+        """Return the steps that give each job its settings, in a valid order. Changes nothing.
+
+        `files` has the new jobs' vocabulary files to check, by their paths in `source`.
+        """
         tables = {job_id: export_requested_config(config) for job_id, config in configs.items()}
-        headers, body = {"Content-Type": "application/json"}, encode_request(Portfolio(tables))
+        body = encode_request(Portfolio(tables, dict(files or {})))
+        headers = {"Content-Type": "application/json"}
         return await self._client.fetch_message(
             "POST", PLAN_PATH, list[JobChange], self._retry_timeout_seconds, headers, body
         )

@@ -33,11 +33,13 @@ from rookfl.node.http import create_json_response
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.job_config import compute_changes, convert_job_config, export_table
 from rookfl.protocol.operator import parse_job_id
-from rookfl.protocol.portfolio import MAX_JOB_COUNT, PLAN_PATH, JobChange, Portfolio
+from rookfl.protocol.portfolio import MAX_FILE_BYTES, MAX_JOB_COUNT, PLAN_PATH, JobChange, Portfolio
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import InvalidModelError
 
+# JSON has the files in Base64.
+_MAX_BODY_SIZE = MAX_JOB_COUNT * MAX_CONFIG_SIZE + MAX_FILE_BYTES * 4 // 3
 # No check of a job's targeting reads its version 0.
 _PLACEHOLDER_VERSION = VersionRecord(0, 0, "", "", 0, None, None)
 
@@ -50,7 +52,7 @@ class PortfolioPlanner:
         return [web.post(PLAN_PATH, self._post_plan)]
 
     async def _post_plan(self, request: web.Request) -> web.Response:
-        portfolio = await read_message(request, Portfolio, MAX_JOB_COUNT * MAX_CONFIG_SIZE)
+        portfolio = await read_message(request, Portfolio, _MAX_BODY_SIZE)
         if len(portfolio.jobs) > MAX_JOB_COUNT:
             message = f"jobs has {len(portfolio.jobs)} entries; the limit is {MAX_JOB_COUNT}"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
@@ -64,7 +66,7 @@ class PortfolioPlanner:
                 if job := snapshot.jobs.get(job_id):
                     steps[job_id], changed = await self._plan_update(snapshot, job, config)
                 else:
-                    await self._check_creation(snapshot, job_id, config)
+                    await self._check_creation(snapshot, job_id, config, portfolio.files)
                     steps[job_id] = JobChange(job_id, is_new=True)
                     changed = transitions.create_job(job_id, "", config, _PLACEHOLDER_VERSION, 0.0)
             if changed is not job:
@@ -86,14 +88,18 @@ class PortfolioPlanner:
         previous = _select_values(export_table(live), changes)
         return JobChange(job.job_id, False, changes, previous), changed
 
-    async def _check_creation(self, snapshot: Snapshot, job_id: str, config: JobConfig) -> None:
+    async def _check_creation(
+        self, snapshot: Snapshot, job_id: str, config: JobConfig, files: Mapping[str, bytes]
+    ) -> None:
         check_upgraded(snapshot)
         check_cluster_support(snapshot, config)
         check_new_job(config)
         await self._coordinator.commands.check_optimizer(config)
         if source := config.source:
             view, replicator = self._coordinator.view, self._coordinator.replicator
-            _, model, metadata, *_ = await load_source_model(view, replicator, config, source, {})
+            parts = {name: files[path] for name, path in source.files.items() if path in files}
+            arguments = view, replicator, config, source, parts
+            _, model, metadata, *_ = await load_source_model(*arguments)
             await asyncio.to_thread(create_initial_version, job_id, config, model, metadata)
 
 

@@ -118,8 +118,8 @@ def _derive_model(
     if old_size and new_size:
         metadata.pop(VOCABULARY_KEY, None)
         return extend_vocabulary(model, old_size, new_size, source.vocabulary_tensors), metadata
-    # The plan of a portfolio has no files.
-    if not files.keys() & source.files.keys():
+    # The plan of a portfolio may lack the files.
+    if not (source.files and source.files.keys() <= files.keys()):
         return model, metadata
     lists = {name: parse_vocabulary(files[name], path) for name, path in source.files.items()}
     recorded_words = get_vocabulary(metadata)
