@@ -84,6 +84,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [differential-privacy](differential-privacy.md): Differential privacy: correlated noise, capped weights, one contribution per device, with [every run](differential-privacy-arms.tsv)
 - [masked-evaluations](masked-evaluations.md): Evaluations, gates and the guard on masked sums
 - [queries](queries.md): Federated queries: a job without a model, the search for words, and the privacy argument
+- [queries-review](queries-review.md): A second reading of the queries' privacy argument and error bounds, and the limit of their recall
 - [privacy-plans](privacy-plans.md): Planning a budget, and stating a release's guarantee
 - [private-accuracy](private-accuracy.md): Where a private job's 7 points went, more noise buffers, and its time budget
 - [holder-noise](holder-noise.md): The key holders add the noise and enforce the budget

@@ -102,12 +102,12 @@ It holds against all servers with any one key holder if the holders list the job
 **Rare words.** A string that k devices hold is decoded, or reported, with at most e^(k × epsilon) times its probability without them, plus the group's delta. Without them it is a guess among all strings.
 In signal terms, k devices add at most k to a sum whose noise is 7.7. A server that already suspects a string can put it among the candidates, and learns its count with that noise.
 
-**Not covered.**
+**Not covered,** with one more case in the [review](queries-review.md).
 
 - Whether and when a device answers. An app that declines, fails or is slow because of its values reveals that.
 - A device cannot see the noise plan, so it cannot refuse a large epsilon. `job_budgets` does that.
 - A modified app can send any words. One such report spoils a sum, which is then abandoned if its norm is impossible.
-- Each query has its own budget, and a release's privacy report omits the query behind its vocabulary.
+- Each query has its own budget, and a release's privacy report only says to add that of the query behind its vocabulary.
 - Comparing any two sets of values of one device doubles the sensitivity.
 
 ## The vocabulary
