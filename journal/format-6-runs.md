@@ -31,6 +31,19 @@ The lower cap gave the slow dialects less than their text. That bias happened to
 The case is now within 0.5 points of both releases, and above its start, so no rule was changed.
 On the converged bigram cases of seeds 6174, 6175 and 6178, the higher cap changed versions 41 to 50 by +0.03, 0.00 and +0.10.
 
+### With the published average and the value evidence
+
+At commit 29126daf, 30 of seed 8821's 65 cases ran again, once each and in about 9 core-minutes. [A second table](format-6-generality-rerun.tsv) has them.
+**The other 35 and all of seed 6173 have not run.** To finish, give `regression` the names that the second table lacks.
+
+None is over 0.5 points below d4def0b. The mean change is +0.17, and the worst is `slow-text-3-residual`, with -0.41.
+Against the first table, **`pretrained-3-transformer` lost 0.80 points**, which is [an open bug](bugs/fine-tuned-transformer-lost-accuracy.md). The next largest loss is 0.17. The worst dialects were not compared.
+
+Two populations of 6,000 invited phones, with heavy-tailed text and with hidden slow links, ran 80 virtual rounds on one seed each. Their last ten versions were at most 0.03 points behind centralized training, and no dialect was over 1.01 behind.
+
+A perceptron of three layers and 100 classes, with 40 devices and three seeds, starts more slowly than in d4def0b if its weights are near 0.003. It has 36% instead of 57% at round 10, or 6% instead of 54% with an L2 penalty of 1e-3.
+Both reach 71% by round 180. The normalized columns are not the cause.
+
 ## The fault test
 
 Each run had six cores, beside other work. None lost an update.

@@ -15,7 +15,8 @@ Each entry is the accuracy at round 80 on the devices' data / on words that they
 | Adam, L1 of 1e-5 | 78.4 / 20.9 | 40.3 / 22.3 | 56.9 / 51.3 | 44.1 / 18.6 |
 | SGD | 78.4 / 65.9 | 74.4 / 64.4 | 78.7 / 58.9 | 70.5 / 63.2 |
 
-**Limit.** Train with SGD on the devices, as `docs/optimizers.md` says. Random initial models, AdamW and an Adam state that a device keeps between rounds were not measured.
+**Limit.** Train with SGD on the devices, as `docs/optimizers.md` says. An Adam state that a device keeps between rounds was not measured.
+A random perceptron with 40 devices reaches 70% by round 80 with SGD, and 50 to 57% with Adam at 1e-3. With AdamW at 3e-3 it falls from 54% to between 22 and 30%. Formats 5 and 6 are alike in that (three seeds).
 
 With 20 devices and six seeds, format 6 is level with format 5 on the devices' data (-0.6 to +0.7), and on average 1.1 points behind on the other words (-2.6 to +1.3).
 
