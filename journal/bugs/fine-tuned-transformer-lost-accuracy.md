@@ -15,6 +15,6 @@ Each row is one run with a recent change turned off. A cell is the mean of the t
 | The cap of 3/16 on a fast device's rows, back to 1/2 | 48.07 | 50.39 | 51.05 |
 | All three | 48.37 | 50.16 | 50.81 |
 
-The noise between such runs was not measured. Of these changes, the cap on the rows is the likeliest cause. Most of the lag at round 60 remains without all three, so try the shorter budgets next.
+The cap and the evidence each cost about 0.55 at round 100, but all three together only 0.3, so the noise is of that size too. Most of the lag at round 60 remains without all three, so try the shorter budgets next.
 
 To reproduce it, run `python -m benchmarks.generality.regression DIRECTORY 8821-pretrained-3-transformer`. That takes 9 core-minutes, so no test shows the bug.
