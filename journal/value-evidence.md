@@ -53,3 +53,6 @@ A case fails above 3 times its penalty, or if the used values keep 0.6 of their 
 
 `test_sgd_devices_minimize_their_penalized_objective[crosses]` counted the penalty of unused cells, so it required that they be erased. It now compares the used cells with the same limit: 0.628 against 0.609 centrally.
 The unused cells keep 89% of their norm, where their penalty alone leaves 88%. Two tests of the step bound became cases of the stricter test, whose limit is 3 times the penalty.
+
+`test_copies_of_a_tied_embedding_stay_equal[secure]` required a correlation above 0.5 between the step and the delta, which this rule lowered from 0.82 to 0.41. With one update, the first step is 0.03 times the delta, but 48 of 128 values take their whole delta.
+Each shrinking value must now equal its clipped delta or count in the correlation, whose limit is the same. So at a low rate the rule lengthens a shrinking value's step, up to that of plain averaging. The effect of that on accuracy was not measured separately.

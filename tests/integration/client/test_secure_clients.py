@@ -143,4 +143,8 @@ async def test_copies_of_a_tied_embedding_stay_equal(create_job, settings):
     job = await create_job(1, 1, model, clip_norm=1.0, max_example_count=1, **settings)
     trained = await run_rounds(job, train, 1)
     np.testing.assert_array_equal(trained["embedding.weight"], trained["output.weight"])
-    assert np.corrcoef((trained["output.weight"] - table).ravel(), delta.ravel())[0, 1] > 0.5
+    step, clipped_delta = trained["output.weight"] - table, delta / np.linalg.norm([delta, delta])
+    # A shrinking value without evidence of data takes its delta as is (journal/value-evidence.md).
+    # The other steps have the optimizer's scale, so one correlation cannot cover both groups.
+    is_unscaled = (delta * table < 0) & np.isclose(step, clipped_delta, rtol=0, atol=1e-4)
+    assert np.corrcoef(step[~is_unscaled], delta[~is_unscaled])[0, 1] > 0.5
