@@ -253,9 +253,12 @@ async def test_device_reports_the_share_of_its_calls_that_were_cut_short(
                 if not is_killed:
                     process.stdin.write(b"\n")
                     await read_events(process)
-        await run_device(job, proxy, max_rounds=1)
+        # A call that exceeds `max_wait_millis` returns `waiting` and adds to the denominator.
+        await run_device(job, proxy, max_rounds=1, max_wait_millis=DAY_MILLISECONDS)
         assert "interruption_rate" not in list_reports(proxy)[-1]
-        await run_device(job, proxy)
+        # A call with a delayed reply and a repeated check-in counts once.
+        proxy.faults.append(("check_in", "pending"))
+        await run_device(job, proxy, max_rounds=2, max_wait_millis=DAY_MILLISECONDS)
     assert list_reports(proxy)[-1]["interruption_rate"] == 3 / 4
 
 
