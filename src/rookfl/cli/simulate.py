@@ -155,6 +155,7 @@ async def _run_simulation(simulation: "Simulation", duration_seconds: float | No
             typer.echo(
                 f"check-ins {counters.check_in_count} (failed {counters.failed_check_in_count}), "
                 f"assigned {counters.assignment_count}, accepted {counters.accepted_count}, "
+                f"scores {counters.accepted_score_count}, "
                 f"dropped out {counters.dropouts.total()}, refused {counters.refusals.total()}",
                 err=True,
             )

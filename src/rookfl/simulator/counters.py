@@ -24,6 +24,8 @@ class Counters(Struct):
     assignment_count: int = 0
     # Updates with a receipt.
     accepted_count: int = 0
+    # Scores with a receipt, from evaluation rounds and guard checks. No version includes them.
+    accepted_score_count: int = 0
     # Assignments that the training function declined.
     declined_count: int = 0
     # Uploads and downloads whose retries ran out.

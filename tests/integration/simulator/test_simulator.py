@@ -93,6 +93,17 @@ async def test_phones_train_the_model(operator, job_id, create_job, start_simula
     assert 0 <= last["accuracy"].mean <= 1
 
 
+async def test_guard_scores_are_not_counted_as_updates(
+    operator, job_id, create_job, start_simulator
+):
+    # The first periodic check starts after round 20, and samples devices during 10 rounds.
+    await create_job(create_model("small", seed=1), cohort_size=20, quorum=10, max_version=30)
+    scenario_text = "available_count = 60\ngroups = [{ dropout = { rate = 0 } }]"
+    counters = read_counters(start_simulator(scenario_text))
+    assert counters["accepted_count"] == await verify_versions(operator, job_id, 30)
+    assert counters["accepted_score_count"] > 0
+
+
 async def test_each_fault_occurs_and_versions_verify(operator, job_id, create_job, start_simulator):
     # A late upload is sent after the deadline, so the job must not finish earlier.
     timing = {"deadline_seconds": 6, "close_tail_fraction": 0}

@@ -276,8 +276,11 @@ class Participation:
         arguments = assignment, update.content, update.example_count, secrets.token_hex(16)
         started_at = time.monotonic()
         receipt = await self._client.upload_update(*arguments, metrics=update.metrics)
-        self._counters.upload_seconds[str(math.ceil(time.monotonic() - started_at))] += 1
-        self._counters.accepted_count += 1
+        if assignment.evaluated_models:
+            self._counters.accepted_score_count += 1
+        else:
+            self._counters.upload_seconds[str(math.ceil(time.monotonic() - started_at))] += 1
+            self._counters.accepted_count += 1
         self._mark_step("uploaded", self._link.upload_end)
         self._mark_step("accepted")
         if self._behavior.duplicates_upload:
