@@ -125,3 +125,8 @@ One run at f0af6e8b had 24 jobs and 2.2 million new phones within 300 s, on nine
 
 These machines cannot carry the target: at the second run's 141 CPU-seconds per 6,000 invitations, rounds of 9 s need 100 cores of their 72. That explains rounds of twice the length, but not
 jobs without any version. Rounds waited for their whole deadline, cohorts that had left were opened, and equally loaded nodes set themselves aside.
+
+## The fourth question
+
+Each run above was a single one, on its own machines, and none ran d4def0b. One machine's rounds are limited by its simulator. **Is the time to target half of d4def0b's, across regions and on the same machines?**
+That needs the first run's cluster, with both builds in turn. d4def0b has no selectors, and gets three aggregators per machine.
