@@ -172,6 +172,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 ## Benchmarks
 
+- [in-process-simulation](in-process-simulation.md): Training without a cluster, and against pfl
 - [baseline](baseline.md): The baseline
 - [benchmarks](benchmarks.md): Benchmarks: what they compare against, and what they found
 - [retired-benchmarks](retired-benchmarks.md): Which benchmarks remain beside `production`

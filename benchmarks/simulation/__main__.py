@@ -34,11 +34,14 @@ _SERVER_SETTINGS = ("adam", 0.01), ("adam", 0.03), ("adam", 0.1), ("momentum", 1
 _GRIDS = {
     "pfl": [
         {"device_rate": device_rate, "optimizer": name, "server_rate": rate}
-        for device_rate, (name, rate) in itertools.product((0.3, 1), _SERVER_SETTINGS)
+        for device_rate, (name, rate) in itertools.product((0.3, 1, 3), _SERVER_SETTINGS)
     ],
     "rookfl": [{"device_rate": rate} for rate in (0.1, 0.3, 1)],
 }
-_BEST_SETTINGS = {"pfl": _GRIDS["pfl"][0], "rookfl": _GRIDS["rookfl"][0]}
+_BEST_SETTINGS = {
+    "pfl": {"device_rate": 1, "optimizer": "adam", "server_rate": 0.03},
+    "rookfl": {"device_rate": 1},
+}
 
 
 def run_simulator(name, users, settings, held_out_sets):
