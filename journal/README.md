@@ -218,6 +218,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [fine-tuned-transformer-lost-accuracy](bugs/fine-tuned-transformer-lost-accuracy.md): A fine-tuned transformer ends 0.8 points lower than with the first optimizer of format 6
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
+- [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): 24 jobs publish almost nothing on saturated machines
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 
 ## Limits
