@@ -130,3 +130,45 @@ jobs without any version. Rounds waited for their whole deadline, cohorts that h
 
 Each run above was a single one, on its own machines, and none ran d4def0b. One machine's rounds are limited by its simulator. **Is the time to target half of d4def0b's, across regions and on the same machines?**
 That needs the first run's cluster, with both builds in turn. d4def0b has no selectors, and gets three aggregators per machine.
+
+## Against d4def0b: 0.69 of its time
+
+Both builds ran in turn on one set of machines, with seed 7. The new one is 405d184d. The bytes are those of the phone machines' interfaces.
+
+| In this order | Seconds | Rounds | Seconds per round | Phone GB | Server CPU-seconds per round | Verified |
+|---|---|---|---|---|---|---|
+| d4def0b | 251 | 19 | 12.5 | 194 | 225 | Yes |
+| **New** | **174** | 18 | 8.9 | 152 | 141 | Yes. The phones started about 3 s after the clock. |
+| d4def0b | 252 | 19 | 12.5 | 193 | 230 | Yes |
+| **New** | **198** | 18 | 10.4 | 151 | 163 | No: the verification read 4 MB/s, and timed out |
+| d4def0b | 232 | 18 | 12.1 | 183 | 220 | No: I stopped the verification |
+| **New** | **171** | 17 | 9.4 | 141 | 147 | Yes |
+
+The medians are **0.69 of the time, 0.78 of the bytes and 0.65 of the CPU time per round.** The goals were 0.5, 0.7 and a third. In the slowest new run, the hosts took over twice as much of the servers' time as in the first.
+d4def0b also needs only 18 or 19 rounds on this preset, so nearly all of the gain is the rounds' length. The second run's 16 rounds did not recur.
+
+On one idle 32-core machine, `benchmarks.time_to_target --seed 7 --process-count 22` took 304, 256 and 261 s at d4def0b, with its patch, and 193, 228 and 208 s at 405d184d, alternated: **0.80.**
+The rounds were 32, 30 and 30 against 27, 31 and 29, and the bytes 331 against 286 GB in the median. All six were verified, but the new ones are invalid, since their simulator was saturated.
+
+The first new run took 174 s, against a limit of 87 s: 7.5 s and 18 rounds of 4.4 s, of which 3.1 s are the phones' own. Medians of its rounds 3 to 18:
+
+| Phase | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| Assigned | 0.45 | 1.22 | 3.22 | 2.00 |
+| Downloaded | 1.80 | 2.69 | 5.25 | 2.56 |
+| Uploaded | 3.32 | 4.06 | 6.07 | 2.01 |
+| Closed | | | 6.22 | |
+| Last checkpoint committed | 7.12 | 7.69 | 8.03 | 0.34 |
+| Version derived | 7.97 | 8.14 | 8.18 | 0.04 |
+| The next round is open | | | 8.80 | |
+
+Until 90% had uploaded, an aggregator's loop ran for 76% of the time, and its machine was 45% busy at 361 MB/s. A check-in took 0.57 s in the median and 4.8 s at the 99th percentile, a download's head 0.41 and 2.6 s, and a receipt 2.3 and 4.8 s.
+The last tenth of the phones had slower links (21 against 32 Mbit/s), but only 0.2 s more work of their own, and 1 s more of waiting.
+
+### What stands in the way
+
+| Seconds per round | Measurement | What it needs |
+|---|---|---|
+| 2.1 | 3,000 phones have uploaded at 3.8 s, and the leader sees them committed at 5.9 s. | A close on received counts, which needs rounds that can reopen when a region is lost |
+| 1.7 | The close to the opening takes 2.6 s against 0.9. A checkpoint takes 0.6 s to another region, and up to 2.4 s; the sum takes 1.2 s. | Fewer than 12 dense sums of 10 MB across regions, such as one per machine or region |
+| 0.9 | A download waits that long at each opening, while a machine has only two aggregator loops. | More loops per job or a CDN, without more checkpoints |
