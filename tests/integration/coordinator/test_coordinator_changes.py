@@ -51,7 +51,8 @@ async def wait_for_members(deployment):
 
 async def test_every_coordinator_is_replaced_or_moved_under_load(tmp_path):
     async with Deployment(tmp_path, aggregator_count=2) as deployment:
-        job, hosts = await deployment.create_job(), deployment.hosts
+        # A fast machine publishes over 100 versions before the first one is derived again.
+        job, hosts = await deployment.create_job(verifiable_version_count=10_000), deployment.hosts
         process_ids = {name: hosts.get_process_ids()[name] for name in hosts.aggregator_names}
         async with Training(job) as training:
             # c3 starts before the others know of it, and must not found a cluster of its own.
