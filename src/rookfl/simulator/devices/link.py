@@ -81,12 +81,13 @@ class Link:
         vars(self).pop("_drop_out", None)
 
     def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
-        # The SDK's timeout for a slow CDN interrupts a silent dropout, and tries an aggregator.
-        if self._has_dropped_out:
-            raise DropoutError
         if request.method == "PUT":
             return self._send_upload(request)
         if model := self.shared_models.get(request.url.rpartition("/")[2]):
+            # The SDK's timeout for a slow CDN interrupts a silent dropout, and tries an aggregator.
+            # An outage probe runs in a task of its own, which this error would not unwind.
+            if self._has_dropped_out:
+                raise DropoutError
             return self._send_download(request, model)
         if request.body and request.url.endswith(SPEED_TEST_PATH):
             request = _replace_body(request, self._iterate_speed_test(request))
