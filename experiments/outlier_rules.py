@@ -21,7 +21,7 @@ from benchmarks.generality.runs import LAST_VERSION_COUNT, ROUND_COUNT, create_j
 from benchmarks.generality.task import CaseTask
 from rookfl.core.aggregation import outliers
 from rookfl.core.config import JobConfig
-from rookfl.core.versions.publication import derive_rollback
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.simulator.virtual.job import VirtualJob
 from testkit.cache import ensure_cache_directory
 from testkit.workers import create_worker_pool

@@ -12,7 +12,7 @@ from benchmarks.generality.runs import create_job, run_job
 from benchmarks.generality.task import CaseTask
 from benchmarks.generality.variants import FAULTS, FaultyTask
 from benchmarks.privacy import create_job_table
-from rookfl.core.versions.publication import derive_rollback
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.simulator.virtual.job import VirtualJob
 from testkit.workers import create_worker_pool

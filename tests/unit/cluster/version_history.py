@@ -4,7 +4,8 @@ import numpy as np
 
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.rounds import transitions
-from rookfl.core.versions.publication import create_initial_version, derive_rollback
+from rookfl.core.versions.publication import create_initial_version
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.protocol.administration import JobBackup
 from rookfl.storage.state.records import encode_record
 

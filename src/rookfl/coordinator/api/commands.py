@@ -47,7 +47,8 @@ from rookfl.core.rounds.initial_spacing import set_initial_spacing
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, check_changed_roles
 from rookfl.core.tensor_ties import TIE_SETTINGS
-from rookfl.core.versions.publication import Publication, create_initial_version, derive_rollback
+from rookfl.core.versions.publication import Publication, create_initial_version
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state import records
 from rookfl.storage.state.fleet_summaries import FleetSummary, encode_summary

@@ -20,7 +20,8 @@ from rookfl.core.rounds.gate_candidates import renew_candidates
 from rookfl.core.rounds.guard import flag_versions, get_guard_state
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.privacy import PrivacyAccount
-from rookfl.core.versions.publication import Publication, derive_rollback
+from rookfl.core.versions.publication import Publication
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.protocol.administration import Restore
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.state import records

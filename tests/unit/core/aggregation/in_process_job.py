@@ -14,6 +14,7 @@ from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.simulator.virtual.flat_updates import flatten_update
 from rookfl.simulator.virtual.masking import VirtualMaskedSum
@@ -43,7 +44,7 @@ class InProcessJob:
     def roll_back(self):
         record = self.latest.record
         arguments = record, self.manifest, self.config, record.version, self.content
-        self.set_latest(publication.derive_rollback(*arguments))
+        self.set_latest(derive_rollback(*arguments))
 
     def publish_round(self, deltas, example_counts, masked_metrics=None):
         config, round_id = self.config, self.manifest.round_id + 1

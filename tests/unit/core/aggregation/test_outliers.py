@@ -32,11 +32,8 @@ from rookfl.core.records.outliers import (
 )
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.settings.privacy import PrivacyConfig
-from rookfl.core.versions.publication import (
-    create_initial_version,
-    derive_rollback,
-    derive_version,
-)
+from rookfl.core.versions.publication import create_initial_version, derive_version
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.tensors import compute_digest, decode_tensors, flatten_tensors, get_schema

@@ -7,7 +7,8 @@ from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.records.evaluation import MetricSummary
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import upgrade_config
-from rookfl.core.versions.publication import create_initial_version, derive_rollback
+from rookfl.core.versions.publication import create_initial_version
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.core.versions.verification import verify_version
 from testkit.formats import downgrade_config
 from tests.unit.core.builders import publish_updates

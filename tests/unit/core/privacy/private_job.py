@@ -2,7 +2,7 @@
 
 from rookfl.core.config import JobConfig, WhitenedConfig
 from rookfl.core.settings.privacy import PrivacyConfig
-from rookfl.core.versions.publication import derive_rollback
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.core.versions.verification import verify_version
 from tests.unit.core.optimizers.bigram_job import BigramJob, compute_accuracy
 from tests.unit.core.privacy.publications import get_manifest, get_model, publish_round

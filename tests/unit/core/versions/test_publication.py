@@ -6,11 +6,8 @@ from msgspec import structs
 
 from rookfl.core.config import AdamConfig, AverageConfig, JobConfig
 from rookfl.core.records.manifest import decode_manifest, encode_manifest
-from rookfl.core.versions.publication import (
-    InvalidRoundError,
-    create_initial_version,
-    derive_rollback,
-)
+from rookfl.core.versions.publication import InvalidRoundError, create_initial_version
+from rookfl.core.versions.rollback import derive_rollback
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 from tests.unit.core.builders import publish_updates
