@@ -5,7 +5,8 @@ import math
 import numpy as np
 from msgspec import Struct, structs
 
-TARGET_GAP = 3.0
+from rookfl.simulator.workloads import TARGET_GAP
+
 KEPT_VERSION_COUNT = 5
 
 

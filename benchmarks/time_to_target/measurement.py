@@ -8,18 +8,20 @@ import time
 import numpy as np
 from msgspec import Struct, structs
 
-from benchmarks.accuracy.metrics import KEPT_VERSION_COUNT, TARGET_GAP, find_target_index
+from benchmarks.accuracy.metrics import KEPT_VERSION_COUNT, find_target_index
 from rookfl.core.records.rounds import Phase
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.text.corpus import BUILT_IN_CORPUS
 from rookfl.simulator.text.models import ARCHITECTURES
-from rookfl.simulator.workloads import SyntheticWorkload, TextWorkload
+from rookfl.simulator.workloads import (
+    BASELINE_ACCURACIES,
+    TARGET_GAP,
+    SyntheticWorkload,
+    TextWorkload,
+)
 from rookfl.tensors import decode_tensors
 
 JOB_ID = "model"
-# Centralized training of each preset, from `benchmarks.accuracy`, `experiments.large_baseline` and
-# `experiments.large_text_baseline`.
-BASELINE_ACCURACIES = {"small": 58.27, "large": 58.49, "lstm-large": 18.9}
 _POLL_SECONDS = 0.25
 
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-An independent tester (a model) found it (issue 36). After one bit of the stored body had flipped between two calls, Kotlin and `PersistentDevice` uploaded it, and the version had -1 instead of +1. Without the file, every later `PersistentDevice.run_round` raised `FileNotFoundError`.
+An independent tester (a model) found it. After one bit of the stored body had flipped between two calls, Kotlin and `PersistentDevice` uploaded it, and the version had -1 instead of +1. Without the file, every later `PersistentDevice.run_round` raised `FileNotFoundError`.
 
 The state held no digest of the update. Both clients now store a digest that covers the body, the update ID, the example count and the metrics. If it differs or the file is unreadable, they abort the assignment, and still report an update that was already counted as accepted. They do not train again for that ticket, because a server may hold part of the first body. JavaScript stores no update.
 

@@ -7,6 +7,12 @@ from rookfl.simulator.text.corpus import Vocabulary, load_corpus
 from rookfl.simulator.text.models import Architecture
 from rookfl.tensors import Tensors, flatten_tensors
 
+# The accuracy of centralized training by preset, in percent, from `benchmarks.accuracy`,
+# `experiments.large_baseline` and `experiments.large_text_baseline`.
+BASELINE_ACCURACIES = {"small": 58.27, "large": 58.49, "lstm-large": 18.9}
+# A job's target is this many points below centralized training.
+TARGET_GAP = 3.0
+
 
 class SyntheticWorkload:
     corpus_name = None

@@ -1,6 +1,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -63,6 +64,17 @@ def test_signal_stops_every_process(start_demo, tmp_path, send_signal, signal_nu
     assert [child.pid for child in descendants if identify_process(child.pid)] == []
     assert "Traceback" not in process.stderr.read()
     assert list(tmp_path.iterdir()) == []
+
+
+def test_demo_ends_with_its_distance_from_the_target(start_demo):
+    process = start_demo("--rounds", "1")
+    output, errors = process.communicate()
+    assert process.returncode == 0, errors
+    accuracy, target, gap = map(
+        float,
+        re.search(r"to (\S+)%.\nThe target is (\S+)%.* is (\S+) points below it", output).groups(),
+    )
+    assert accuracy + gap == pytest.approx(target, abs=0.15)
 
 
 def test_demo_on_real_text_ends_with_suggestions(start_demo):

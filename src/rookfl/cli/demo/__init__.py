@@ -47,7 +47,7 @@ def run_demo(
     from rookfl.core.versions.verification import VerificationError
     from rookfl.simulator.simulation import SimulationError
     from rookfl.simulator.text.models import ARCHITECTURES
-    from rookfl.simulator.workloads import TextWorkload
+    from rookfl.simulator.workloads import BASELINE_ACCURACIES, TARGET_GAP, TextWorkload
 
     text = None
     if corpus_name is not None:
@@ -84,3 +84,11 @@ def run_demo(
         if result.suggestions:
             typer.echo("\nThe model's suggestions for the next word:")
             print_suggestions(result.suggestions)
+        else:
+            target = BASELINE_ACCURACIES["small"] - TARGET_GAP
+            margin = result.accuracy - target
+            typer.echo(
+                f"The target is {target:.1f}%, {TARGET_GAP:g} points below centralized training. "
+                f"This model is {abs(margin):.1f} points "
+                + ("above it." if margin >= 0 else "below it, and needs more --rounds.")
+            )
