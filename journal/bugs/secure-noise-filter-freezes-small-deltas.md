@@ -37,7 +37,7 @@ The factor raised the previous round's RMS toward 1/64 of the largest tensor's. 
 A factor counts in the norm, so it clips or rejects honest updates when a tensor starts to train, which is worse than this bug. Outside the norm, it would let the sum overflow.
 A first round has no factors at all. With 32 bits, the bound on the error of the devices' float32 rotation takes the place of the rounding error.
 
-This is the resolution of the words, and [the optimizers' page](../../docs/optimizers.md) states it. That page had said that losses begin at 1e-4, which understated them.
+This is the resolution of the words, and [the manual](../../docs/architecture.md#the-secure-rule) states it. It had said that losses begin at 1e-4, which understated them.
 With 24 devices and three rounds of `adam`, these shares of the used values never moved:
 
 | Deltas over the largest | 1e-2 | 1e-3 | 1e-4 | 1e-5 |
