@@ -58,6 +58,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [biased-deltas](biased-deltas.md): A tensor whose deltas never stop predicting a gain keeps its step bound
 - [published-average](published-average.md): Publishing the average, and a second moment per value
 - [random-start](random-start.md): Fewer rounds from a random model, and the remaining ones against an oracle
+- [real-text-targets](real-text-targets.md): Real text and small cohorts against d4def0b, their targets and their floors
 - [optimizer-threads](optimizer-threads.md): The optimizer's step on several cores
 - [declared-ties](declared-ties.md): A private job declares its ties
 - [private-averaging](private-averaging.md): A private job at the full rate publishes an average of its iterates
