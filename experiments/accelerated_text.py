@@ -1,4 +1,4 @@
-"""`benchmarks.real_text.curve` for an LSTM, trained on a GPU (journal/real-text-targets.md).
+"""`benchmarks.real_text.curve` with the phones' training on a GPU (journal/real-text-targets.md).
 
     python -m experiments.accelerated_text lstm-large SEED ROUND_COUNT --process-count 4
 
@@ -19,6 +19,7 @@ import torch
 import typer
 from torch.func import grad, vmap
 from torch.nn import functional
+from torch.nn.attention import SDPBackend, sdpa_kernel
 
 from benchmarks.real_text.curve import print_attempts
 from benchmarks.real_text.tasks import _METRICS_INTERVAL, LocalUpdate, TextTask, VirtualJob
@@ -27,11 +28,11 @@ from rookfl.simulator.model import SgdSettings, parse_sgd_settings
 from rookfl.simulator.text.corpus import FIRST_WORD, PADDING, Windows, count_targets
 from rookfl.simulator.text.models import draw_batches
 from rookfl.simulator.text.phones import draw_windows
-from rookfl.tensors import flatten_tensors, iterate_slices
-from testkit.torch_text_models import compute_lstm_logits
+from rookfl.tensors import count_parameters, flatten_tensors, iterate_slices
+from testkit.torch_text_models import compute_lstm_logits, compute_transformer_logits
 
 _DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
-_CHUNK_PHONE_COUNT = 64
+_CHUNK_PARAMETER_COUNT = 2**27
 
 
 class Request(NamedTuple):
@@ -55,7 +56,11 @@ def upload_windows(windows):
 
 def compute_window_metrics(model, windows):
     """Return the mean loss, and the accuracy on in-vocabulary words, which can be NaN."""
-    logits = compute_lstm_logits(model, windows[:, :-1].clamp(min=0)).flatten(0, 1)
+    is_lstm = "recurrent.weight" in model
+    compute_logits = compute_lstm_logits if is_lstm else compute_transformer_logits
+    # The fused attention kernels have no batching rule for `vmap`.
+    with sdpa_kernel(SDPBackend.MATH):
+        logits = compute_logits(model, windows[:, :-1].clamp(min=0)).flatten(0, 1)
     targets = windows[:, 1:].flatten()
     losses = functional.cross_entropy(logits, targets.clamp(min=0), reduction="none")
     is_target = targets != PADDING
@@ -120,9 +125,10 @@ class ShardTask:
         return ()
 
     def start_training(self):
-        starts = range(0, len(self._requests), _CHUNK_PHONE_COUNT)
-        chunks = (self._requests[start : start + _CHUNK_PHONE_COUNT] for start in starts)
-        train = functools.partial(train_chunk, self._task.architecture.schema)
+        schema, requests = self._task.architecture.schema, self._requests
+        size = _CHUNK_PARAMETER_COUNT // count_parameters(schema)
+        chunks = (requests[start : start + size] for start in range(0, len(requests), size))
+        train = functools.partial(train_chunk, schema)
         self._updates = itertools.chain.from_iterable(map(train, chunks))
 
 
