@@ -147,6 +147,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [member-cost](member-cost.md): What an invited member costs, against its floor
 - [placement](placement.md): Placing work by capacity, and setting nodes aside
 - [link-pings](link-pings.md): Continuous pings, and prefetches on a full link
+- [overload-control](overload-control.md): An overloaded cluster slows down instead of moving work
 
 ## Operations
 

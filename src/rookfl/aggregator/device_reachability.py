@@ -107,7 +107,10 @@ class DeviceReachability:
         self._redirected_count = max([held_count, *counts])
         times = (item.redirect_times.get(instance) for item in snapshot.heartbeats.values())
         last_time = max(filter(None, times), default=-math.inf)
-        if last_time > max(self._request_time, self._hold_end_time):
+        # In an overload, devices time out at every node, so only one at a time is set aside.
+        if snapshot.is_overloaded and snapshot.set_aside_instances and not status.is_unreachable:
+            self._first_redirect_time = math.inf
+        elif last_time > max(self._request_time, self._hold_end_time):
             self._first_redirect_time = min(self._first_redirect_time, last_time)
             if last_time > self._first_redirect_time + _EVIDENCE_SECONDS:
                 # Enough of these devices reset `_first_redirect_time`.

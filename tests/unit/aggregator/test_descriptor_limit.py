@@ -31,7 +31,7 @@ from tests.unit.http_server.admission_handler import send_request
 
 
 async def test_health_sampling_continues_after_descriptor_exhaustion():
-    monitor = HealthMonitor(mock.Mock(), mock.Mock())
+    monitor = HealthMonitor(mock.Mock(timeout_seconds=2.0), mock.Mock())
     error = OSError(errno.EMFILE, "Too many open files")
     with mock.patch.object(psutil, "net_io_counters", side_effect=error) as read_counters:
         task = asyncio.create_task(monitor._sample_counters())

@@ -112,7 +112,9 @@ class CohortSelector:
             return delay_seconds
         if not (job.next_evaluation and find_evaluation_failure(snapshot, job)):
             candidates = await self._gather_candidates(snapshot, job, selecting)
-            if len(candidates) < _get_full_count(job, candidates):
+            # Further cohorts' prefetches would take the links from the rounds that precede them.
+            is_throttled = snapshot.is_overloaded and job.invited_rounds
+            if is_throttled or len(candidates) < _get_full_count(job, candidates):
                 return math.inf
             if job.next_evaluation:
                 sharing_jobs, return_time = await self._collector.gather_deferred_devices(

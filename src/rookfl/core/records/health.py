@@ -40,3 +40,5 @@ class NodeHealth(Struct, frozen=True, array_like=True):
     is_link_full: bool = False
     # The host's mean rate in both directions together, divided among its aggregators.
     traffic_rate: int = 0
+    # The node's heartbeats have repeatedly been late while the host's link was busy.
+    is_congested: bool = False

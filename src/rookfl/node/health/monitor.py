@@ -9,8 +9,9 @@ from msgspec import structs
 
 from rookfl.core.placement import impairment, pings, traffic
 from rookfl.core.placement.impairment import LinkLimits, LinkState
+from rookfl.core.placement.overload import CongestionDetector
 from rookfl.core.placement.weights import WEIGHT_INTERVAL_SECONDS, advance_weight
-from rookfl.core.records.health import FLAPPING, NodeHealth
+from rookfl.core.records.health import FLAPPING, LOSSY, SLOW, NodeHealth
 from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.node.health.pinger import PeerPinger
 from rookfl.node.health.probes import Direction, LinkProber
@@ -41,6 +42,7 @@ class HealthMonitor:
         self._get_time = asyncio.get_running_loop().time
         self._interfaces = host_counters.InterfaceCounter()
         self._history = traffic.TrafficHistory(self._read_sample())
+        self._congestion = CongestionDetector(view.timeout_seconds)
         self._link = LinkState()
         self._test_start_time = 0.0
         self._earlier_rates = traffic.Rates()
@@ -78,16 +80,25 @@ class HealthMonitor:
         """An outage is a gap in this node's stored heartbeats, or a restart without a drain."""
         last, heartbeat = self._last_heartbeat, snapshot.heartbeats.get(self._view.node.name)
         self._last_heartbeat = heartbeat
-        if last is None or heartbeat is None:
+        if last is None or heartbeat is None or heartbeat is last:
             return
         has_restarted = heartbeat.instance != last.instance
         if has_restarted and last.health:
             self._outage_times = last.health.outage_times
-        has_gap = heartbeat.cluster_time - last.cluster_time > self._view.timeout_seconds
+        gap_seconds, now = heartbeat.cluster_time - last.cluster_time, self._get_time()
         # The tests of an impaired link fill it, and so delay heartbeats.
-        if last.is_ready and (has_restarted or (has_gap and not self._link.impairment)):
+        if has_restarted or self._link.impairment:
+            gap_seconds = 0.0
+        rates = self._history.compute_mean_rates(now - traffic.UTILIZATION_SECONDS)
+        self._congestion.observe_heartbeat(gap_seconds, rates, now)
+        has_gap = gap_seconds > self._view.timeout_seconds and not self._shares_overload()
+        if last.is_ready and (has_restarted or has_gap):
             times = (*self._outage_times, heartbeat.cluster_time)
             self._outage_times = impairment.list_recent_outages(times, heartbeat.cluster_time)
+
+    def _shares_overload(self) -> bool:
+        """Return whether an overload explains late heartbeats and lost packets of this node."""
+        return self._view.node.role != "coordinator" and self._view.snapshot.is_overloaded
 
     async def _report_health(self) -> None:
         view, history = self._view, self._history
@@ -105,6 +116,7 @@ class HealthMonitor:
                 previous,
                 send_capacity=round(capacity),
                 is_link_full=is_link_full,
+                is_congested=self._congestion.is_congested(now),
                 traffic_rate=round(sum(history.compute_mean_rates(start_time)) / count),
                 send_rate=round(rates.send),
                 receive_rate=round(rates.receive),
@@ -116,6 +128,8 @@ class HealthMonitor:
                     self._outage_times, view.clock.get_time()
                 ),
             )
+            if health.is_congested != previous.is_congested:
+                logger.info("this node is %s congested", "now" if health.is_congested else "not")
             view.status.health = health
             self._report_impairment()
 
@@ -164,6 +178,9 @@ class HealthMonitor:
             await asyncio.sleep(
                 traffic.SAMPLE_SECONDS if self._link.test_count else _REPORT_SECONDS
             )
+            if not self._is_link_tester():
+                self._link = structs.replace(self._link, test_count=0)
+                continue
             now = self._get_time()
             recent = impairment.RecentActivity(
                 self._history.compute_peak_rates(
@@ -181,6 +198,18 @@ class HealthMonitor:
                     self._link, limits, finding, self._get_time()
                 )
                 self._report_impairment()
+
+    def _is_link_tester(self) -> bool:
+        """One node of each role tests a host's link, and none does in an overload.
+
+        On an impaired host every node tests, so that the finding outlasts the failure of one.
+        """
+        snapshot, own = self._view.snapshot, self._view.node
+        if self._link.impairment or snapshot.get_impairment(own) in (SLOW, LOSSY):
+            return True
+        nodes = snapshot.get_ready_nodes(own.role).values()
+        is_first = all(own.name <= node.name for node in nodes if node.host == own.host)
+        return is_first and not self._shares_overload()
 
     async def _run_test(self, limits: LinkLimits, peers: Sequence[Node]) -> str | None:
         # The traffic of a rate test would delay a coordinator's etcd member.

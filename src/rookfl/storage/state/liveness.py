@@ -1,5 +1,6 @@
 """The cluster clock and the failure detector. Both use only heartbeats and a monotonic clock."""
 
+import math
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
@@ -83,13 +84,14 @@ class FailureDetector:
         """Replace the observations by those of a node that reads heartbeats more often."""
         for name, observation in self._observations.items():
             observation.has_changed = True
-            observation.silent_seconds = self._timeout_seconds if name in dead_names else 0.0
+            observation.silent_seconds = math.inf if name in dead_names else 0.0
 
-    def get_live_instances(self) -> set[str]:
+    def get_live_instances(self, timeout_factor: float = 1.0) -> set[str]:
+        timeout_seconds = timeout_factor * self._timeout_seconds
         return {
             observation.heartbeat.instance
             for observation in self._observations.values()
-            if observation.has_changed and observation.silent_seconds < self._timeout_seconds
+            if observation.has_changed and observation.silent_seconds < timeout_seconds
         }
 
     def has_classified_all(self) -> bool:

@@ -6,15 +6,37 @@ whose `Membership` says who is dead and whether anything important has changed.
 
 import math
 import zlib
+from collections.abc import Collection
 
 import msgspec
 
+from rookfl.core.placement.overload import OVERLOAD_TIMEOUT_FACTOR
 from rookfl.core.rounds.nodes import Heartbeat, Membership, Node, get_node_name
 from rookfl.storage.state.liveness import FailureDetector
 from rookfl.storage.state.snapshot import Snapshot
 
 # A node reads about this many heartbeats of others for each of its own.
 _MAX_READ_COUNT = 16
+
+
+def select_live_nodes(
+    detector: FailureDetector, nodes: Collection[Node], previous: Snapshot
+) -> dict[str, Node]:
+    """Return the live ones of `nodes`, by instance.
+
+    An overload extends the timeout of a node only while its failure domain still sends heartbeats,
+    so the loss of a site is detected as fast as without one.
+    """
+    instances = detector.get_live_instances()
+    if previous.is_overloaded:
+        domains = {node.failure_domain for node in nodes if node.instance in instances}
+        instances |= {
+            instance
+            for instance in detector.get_live_instances(OVERLOAD_TIMEOUT_FACTOR)
+            if (node := previous.live_check_in_nodes.get(instance))
+            and node.failure_domain in domains
+        }
+    return {node.instance: node for node in nodes if node.instance in instances}
 
 
 def create_membership(snapshot: Snapshot) -> Membership | None:

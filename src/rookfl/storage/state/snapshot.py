@@ -9,7 +9,7 @@ from typing import TypeVar, cast
 from msgspec import structs
 
 from rookfl.core.formats import FORMAT_VERSION
-from rookfl.core.placement import shares
+from rookfl.core.placement import overload, shares
 from rookfl.core.placement.assignments import JobAssignment
 from rookfl.core.placement.job_aggregators import plan_job_aggregators
 from rookfl.core.privacy.floor import PrivacyFloor
@@ -114,6 +114,18 @@ class Snapshot:
     def compares_hosts(self) -> bool:
         """Whether the nodes measure their health. On one host they share a link and its cores."""
         return len({node.host for node in self.nodes.values() if node.role != "selector"}) > 1
+
+    @cached_property
+    def is_overloaded(self) -> bool:
+        """Whether most hosts with a live aggregator have a congested node."""
+        congested_hosts = {
+            node.host
+            for node in self.live_check_in_nodes.values()
+            if (health := self.heartbeats[node.name].health) and health.is_congested
+        }
+        return bool(congested_hosts) and overload.is_overloaded(
+            {node.host for node in self.live_aggregators.values()}, congested_hosts
+        )
 
     def get_healths(self, role: Role) -> dict[str, NodeHealth]:
         """Return what the ready nodes have reported, with `get_impairment`, by instance."""

@@ -26,7 +26,7 @@ from rookfl.storage.state.commit_queue import CommitQueue
 from rookfl.storage.state.events import SnapshotEvents
 from rookfl.storage.state.liveness import ClusterClock
 from rookfl.storage.state.local_status import LocalStatus
-from rookfl.storage.state.membership import HeartbeatReader, create_membership
+from rookfl.storage.state.membership import HeartbeatReader, create_membership, select_live_nodes
 from rookfl.storage.state.read_schedule import ReadSchedule, Urgency
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import Changes, StateReplica
@@ -335,10 +335,7 @@ class ClusterView:
         previous = self.snapshot
         for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
             logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
-        live_instances = self._heartbeats.detector.get_live_instances()
-        live_nodes = {
-            n.instance: n for n in snapshot.nodes.values() if n.instance in live_instances
-        }
+        live_nodes = select_live_nodes(self._heartbeats.detector, snapshot.nodes.values(), previous)
         self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
         self.events.publish_snapshot(previous, self.snapshot, is_foreign)
 

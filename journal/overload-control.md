@@ -1,0 +1,44 @@
+# An overloaded cluster slows down instead of moving work
+
+## Problem
+
+With [24 jobs on saturated machines](bugs/portfolio-collapses-under-overload.md), every reaction to a fault added load. Late heartbeats moved shards,
+nodes set themselves aside and reset their transfers, every process tested its link, and phones retried within seconds.
+Each reaction assumes that another node is better off.
+
+## One signal
+
+A node is *congested* if three of its heartbeats in 60 s came more than half a node timeout after the previous one, while its host moved at least 8 MB/s.
+The cluster is *overloaded* while more than half of the aggregators' hosts have a congested node.
+
+| While it is overloaded | Cost |
+|---|---|
+| An aggregator or selector is dead after four node timeouts, unless its whole failure domain is silent. | The crash of one process or machine takes 8 s to detect instead of 2. A lost site or coordinator still takes 2 s. |
+| Their late heartbeats are no outages for `flapping`. Restarts still are. | |
+| They start no link test, unless their host is impaired already. | A link that fails meanwhile is found after the overload, or by the timeout. |
+| A node calls itself `unreachable` only if no aggregator is set aside. | A second such node keeps its shards. |
+| A job invites one cohort ahead instead of up to three. | A round takes at least as long as a prefetch. |
+
+Without an overload, only the first ready node of each role on a host tests its link. Once the host is impaired all do, as before.
+
+These options were compared by reasoning, and not built:
+
+| Option | Why not |
+|---|---|
+| Lost pings as the signal | A lossy site raises the loss of every node that pings it, and would hide itself. Heartbeats cross only the node's own link. |
+| `is_link_full` as the signal | It needs 80% of the peak rate, and the collapsed links carried 35% to 58% of theirs. |
+| A timeout from each node's own gaps, as in phi accrual | A node that pauses or has a slow link would extend its own timeout. |
+| Late heartbeats without the traffic condition | Repeated elections of etcd would delay the failovers that follow them. |
+| A priority for heartbeat packets | The full queue was a tunnel's, which has no classes. |
+| Only a cap on the set-aside nodes | One exists, at half. A lower one would also apply to a lossy site, and false findings would always fill it. |
+| Starting the jobs some seconds apart | Rounds run back to back, so the demand returns at once, and a job on an idle cluster would wait for nothing. |
+
+## First contacts
+
+A full link loses the refusal of a handshake. So a phone that has had no reply for 60 s treats its second timeout in a row as a refusal, and waits for up to 120 s.
+The first timeout still leads to another entry URL at once. With connections that time out after 5 s and mean delays, a phone makes 3 attempts in its first 2 minutes instead of 7.
+
+- The long delay after any two timeouts would cost a small fleet minutes after a short outage. Its phones have had a recent reply, and keep the bound of 5 s.
+- Waiting for a third timeout would keep most of the amplification. The price of the second: while one of three sites is silent, up to a ninth of the first contacts try it twice and wait. Members never do.
+- The JavaScript client tried the entry URLs in the app's order, in which neighbors often share a site. It now shuffles them, as the others do.
+- A simulated phone inherited the backoff of the one that it replaced, which no real phone could know. It now starts without one.

@@ -1,0 +1,208 @@
+"""An overloaded cluster keeps its nodes and starts less work, on the virtual clock."""
+
+import asyncio
+import itertools
+from unittest import mock
+
+import pytest
+
+from rookfl.core.placement import impairment
+from rookfl.core.placement.overload import OVERLOAD_TIMEOUT_FACTOR
+from rookfl.core.placement.traffic import MIN_LINK_RATE
+from rookfl.core.records.health import SLOW, NodeHealth
+from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.nodes import Node, get_node_name
+from rookfl.node.health.monitor import HealthMonitor
+from rookfl.system.host_counters import InterfaceCounter
+from tests.state_machine import environment as environment_module
+from tests.state_machine.environment import NODE_TIMEOUT_SECONDS, Connection
+from tests.state_machine.invited_fleet import PIPELINED_CONFIG, run_fleet
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.test_large_cluster import list_dead_names
+
+# Each machine has two aggregators, and is a failure domain.
+MACHINES = {f"aggregator-{index}": f"machine-{index // 2}" for index in range(6)}
+
+
+@pytest.fixture(autouse=True)
+def place_aggregators(monkeypatch):
+    monkeypatch.setattr(Node, "host", property(lambda node: MACHINES.get(node.name, node.name)))
+    monkeypatch.setattr(environment_module, "FAILURE_DOMAINS", MACHINES)
+
+
+def run_machines(check_cluster):
+    run_scenario(check_cluster, aggregator_count=len(MACHINES))
+
+
+async def report_congestion(hosts):
+    for host in hosts:
+        host.view.status.health = NodeHealth(is_congested=True)
+    await asyncio.sleep(NODE_TIMEOUT_SECONDS)
+
+
+async def delay_heartbeats(hosts, seconds):
+    """Delay the reply to the next transaction of each of `hosts`."""
+    run_transaction, stores = Connection.run_transaction, {host.view.store for host in hosts}
+
+    async def run_delayed_transaction(connection, transaction):
+        is_delayed = connection in stores
+        stores.discard(connection)
+        return await asyncio.sleep(
+            seconds * is_delayed, await run_transaction(connection, transaction)
+        )
+
+    with mock.patch.object(Connection, "run_transaction", run_delayed_transaction):
+        await asyncio.sleep(seconds)
+    await asyncio.sleep(1.5 * NODE_TIMEOUT_SECONDS)
+
+
+def record_dead_names(environment):
+    """Return the set to which the nodes are added that any coordinator considers dead."""
+    names = set()
+    for host in environment.get_hosts("coordinator"):
+        host.view.events.listeners.append(lambda _, host=host: names.update(list_dead_names(host)))
+    return names
+
+
+def start_monitors(hosts, monkeypatch, link_rate):
+    get_time = asyncio.get_running_loop().time
+    monkeypatch.setattr(InterfaceCounter, "read_byte_counts", lambda _: (link_rate * get_time(), 0))
+    for host in hosts:
+        monitor = HealthMonitor(host.view, mock.Mock())
+        host.view.events.listeners.append(monitor._record_outage)
+        host.process.spawn(monitor._sample_counters())
+        host.process.spawn(monitor._report_health())
+
+
+@pytest.mark.parametrize(
+    ("link_rate", "machine_count", "is_overloaded"),
+    [(2 * MIN_LINK_RATE, 2, True), (2 * MIN_LINK_RATE, 1, False), (0, 2, False)],
+)
+def test_late_heartbeats_on_most_busy_links_cause_no_death_and_no_flapping(
+    monkeypatch, link_rate, machine_count, is_overloaded
+):
+    async def check_cluster(environment):
+        hosts = environment.get_hosts("aggregator")
+        start_monitors(environment.hosts.values(), monkeypatch, link_rate)
+        await asyncio.sleep(10)
+        for _ in range(3):
+            await delay_heartbeats(hosts[: 2 * machine_count : 2], 0.6 * NODE_TIMEOUT_SECONDS)
+        dead_names = record_dead_names(environment)
+        for _ in range(4):
+            await delay_heartbeats(hosts[:1], 2 * NODE_TIMEOUT_SECONDS)
+        assert hosts[-1].view.snapshot.is_overloaded == is_overloaded
+        assert dead_names == (set() if is_overloaded else {hosts[0].name})
+        assert hosts[0].view.status.health.impairment == (None if is_overloaded else "flapping")
+        await asyncio.sleep(60)
+        assert not hosts[-1].view.snapshot.is_overloaded
+
+    run_machines(check_cluster)
+
+
+@pytest.mark.parametrize("aggregator_count", [6, 24])
+@pytest.mark.parametrize(
+    ("names", "timeout_factor"),
+    [
+        (["aggregator-0", "aggregator-1"], 1),
+        (["coordinator-2"], 1),
+        (["aggregator-0"], OVERLOAD_TIMEOUT_FACTOR),
+    ],
+)
+def test_overload_delays_only_the_death_of_a_node_whose_domain_is_live(
+    names, timeout_factor, aggregator_count
+):
+    async def check_cluster(environment):
+        await report_congestion(environment.get_hosts("aggregator"))
+        observers = environment.hosts["coordinator-0"], environment.hosts["aggregator-5"]
+        assert all(host.view.snapshot.is_overloaded for host in observers)
+        for name in names:
+            environment.hosts[name].process.kill()
+        await asyncio.sleep((timeout_factor - 0.5) * NODE_TIMEOUT_SECONDS)
+        assert not any(map(list_dead_names, observers))
+        await asyncio.sleep(1.25 * NODE_TIMEOUT_SECONDS)
+        assert [list_dead_names(host) for host in observers] == [set(names)] * 2
+
+    run_scenario(check_cluster, aggregator_count=aggregator_count)
+
+
+def test_overload_revives_no_dead_node():
+    async def check_cluster(environment):
+        victim, *others = environment.get_hosts("aggregator")
+        victim.process.kill()
+        await asyncio.sleep(1.5 * NODE_TIMEOUT_SECONDS)
+        await report_congestion(others)
+        assert others[0].view.snapshot.is_overloaded
+        assert list_dead_names(others[0]) == {victim.name}
+
+    run_machines(check_cluster)
+
+
+def test_one_aggregator_tests_each_link_and_none_in_an_overload(monkeypatch):
+    monkeypatch.setattr(impairment, "plan_link_test", lambda *_: impairment.LinkLimits())
+
+    async def check_cluster(environment):
+        hosts, indices = environment.get_hosts("aggregator"), set()
+
+        async def list_tester_indices():
+            await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+            indices.clear()
+            await asyncio.sleep(NODE_TIMEOUT_SECONDS)
+            return sorted(indices)
+
+        for index, host in enumerate(hosts):
+            monitor = HealthMonitor(host.view, mock.Mock())
+            host.view.status.health = NodeHealth()
+            monitor._pinger.list_peers = lambda host=host: [host.view.node]
+            monitor._run_test = mock.AsyncMock(side_effect=lambda *_, i=index: indices.add(i))
+            monitor._report_impairment = mock.Mock()
+            host.process.spawn(monitor._test_link())
+        assert await list_tester_indices() == [0, 2, 4]
+        hosts[2].process.kill()
+        assert await list_tester_indices() == [0, 3, 4]
+        await report_congestion(hosts[3:])
+        assert await list_tester_indices() == []
+        hosts[0].view.status.health = NodeHealth(SLOW)
+        assert await list_tester_indices() == [0, 1]
+
+    run_machines(check_cluster)
+
+
+@pytest.mark.parametrize(("is_overloaded", "expected_count"), [(False, 3), (True, 1)])
+def test_overload_sets_aside_one_unreachable_aggregator_at_a_time(is_overloaded, expected_count):
+    async def check_cluster(environment):
+        hosts = environment.get_hosts("aggregator")
+        await report_congestion(hosts if is_overloaded else [])
+        for owner, _ in itertools.product(hosts[:3], range(10)):
+            hosts[-1].service.updates._reachability.record_redirect(
+                owner.view.node.instance, "device"
+            )
+            await asyncio.sleep(1)
+        names = sorted(map(get_node_name, hosts[-1].view.snapshot.set_aside_instances))
+        assert names == [host.name for host in hosts[:expected_count]]
+
+    run_machines(check_cluster)
+
+
+def test_overloaded_job_invites_one_cohort_ahead_until_the_overload_ends():
+    async def check_fleet(fleet):
+        async def measure_depth():
+            job, depths = await fleet.wait_for_version(fleet.job.latest.version + 4), []
+            end_version = job.latest.version + 4
+            await fleet.wait_until(
+                lambda job: (
+                    depths.append(len(job.invited_rounds)) or job.latest.version >= end_version
+                )
+            )
+            return max(depths)
+
+        hosts = fleet.environment.get_hosts("aggregator")
+        fleet.prefetch_seconds.default_factory = lambda: 6
+        fleet.add_devices(8 * PIPELINED_CONFIG.cohort_size)
+        await report_congestion(hosts)
+        assert await measure_depth() == 1
+        for host in hosts:
+            host.view.status.health = NodeHealth()
+        assert await measure_depth() > 1
+        assert {round_.phase for round_ in fleet.job.ended_rounds} == {Phase.PUBLISHED}
+
+    run_fleet(check_fleet)
