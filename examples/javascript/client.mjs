@@ -23,8 +23,6 @@ const MIN_BUDGET_SECONDS = 2;
 const UPLOAD_TIMEOUT_SECONDS = 30;
 // How long after the round's deadline an unknown outcome is still queried.
 const STATUS_GRACE_SECONDS = 60;
-// After this long without a reply, no round waits for a candidate or an invited device.
-const AWAITED_SECONDS = 60;
 const HOLD_SECONDS = 50;
 const CONTROL_PREFIX = "rookfl.control/";
 const SCORES_UPDATE_ID = "0".repeat(32);
@@ -388,7 +386,7 @@ export class DeviceClient {
     const headers = { "Content-Type": "application/json" };
     const readBody = (response, resetTimeout) => {
       // Until its body ends, a held response stands for `pending`.
-      transport.awaitedEndTime = getMonotonicSeconds() + AWAITED_SECONDS;
+      transport.recordReply(true);
       return readHeldReply(response, resetTimeout);
     };
     return transport.retryRequest(entryUrl, Infinity, async (url) => {
@@ -402,8 +400,7 @@ export class DeviceClient {
       if (reply.status === "assigned" && reply.job_id === this.#jobId)
         this.#recordVersion(reply.model.version);
       transport.preferredOrigin = reply.status === "rejected" ? null : new URL(url).origin;
-      const isAwaited = reply.status !== "rejected";
-      transport.awaitedEndTime = isAwaited ? getMonotonicSeconds() + AWAITED_SECONDS : -Infinity;
+      transport.recordReply(reply.status !== "rejected");
       return reply;
     });
   }

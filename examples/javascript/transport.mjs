@@ -9,6 +9,8 @@ const MIN_OVERLOAD_BACKOFF_SECONDS = 5;
 const MAX_OVERLOAD_BACKOFF_SECONDS = 300;
 const REFUSED_BACKOFF_SECONDS = 120;
 const MAX_AWAITED_BACKOFF_SECONDS = 10;
+/** A round may wait this long for a device. After it, a check-in is a first contact again. */
+const AWAITED_SECONDS = 60;
 const MAX_RETRY_AFTER_SECONDS = 3600;
 const OVERLOAD_CODES = ["timeout", "overloaded"];
 
@@ -65,17 +67,24 @@ function classifyFailure(url, error, isAborted, elapsedSeconds) {
 }
 
 export class Transport {
-  #entryIndex;
+  #entryIndex = 0;
   /** The origin to which a check-in was redirected. It replaces the entry URLs until it fails. */
   preferredOrigin = null;
-  /** Until then a round may wait for this device, which is a candidate or invited. */
-  awaitedEndTime = -Infinity;
+  #replyTime = -Infinity;
+  #isSelected = false;
   cdn = new Cdn();
 
   constructor(entryUrls, token) {
-    this.entryUrls = entryUrls;
-    this.#entryIndex = Math.floor(Math.random() * entryUrls.length);
+    // Neighbors in the app's list often share a site, and so fail together.
+    const ranks = new Map(entryUrls.map((url) => [url, Math.random()]));
+    this.entryUrls = [...entryUrls].sort((a, b) => ranks.get(a) - ranks.get(b));
     this.token = token.trim();
+  }
+
+  /** Call for each reply to a check-in. `isSelected` is false for a rejection. */
+  recordReply(isSelected) {
+    this.#replyTime = getMonotonicSeconds();
+    this.#isSelected = isSelected;
   }
 
   getEntryUrl(path) {
@@ -147,8 +156,11 @@ export class Transport {
   }
 
   #increaseOverloadBound(bound, { code }) {
-    const isAwaited = getMonotonicSeconds() < this.awaitedEndTime;
-    const min = code === "overloaded" ? REFUSED_BACKOFF_SECONDS : MIN_OVERLOAD_BACKOFF_SECONDS;
+    const isFirstContact = getMonotonicSeconds() >= this.#replyTime + AWAITED_SECONDS;
+    const isAwaited = this.#isSelected && !isFirstContact;
+    // A full link loses the server's refusal, so a first contact's repeated timeout counts as one.
+    const isRefused = code === "overloaded" || isFirstContact;
+    const min = isRefused ? REFUSED_BACKOFF_SECONDS : MIN_OVERLOAD_BACKOFF_SECONDS;
     const max = isAwaited ? MAX_AWAITED_BACKOFF_SECONDS : MAX_OVERLOAD_BACKOFF_SECONDS;
     return Math.min(max, Math.max(min, 2 * bound));
   }

@@ -20,25 +20,28 @@ _MIN_TIMEOUT_SECONDS = 2.0
 # device before the TLS handshake, which is most of its cost, so only the devices can end a storm.
 _MIN_OVERLOAD_BACKOFF_SECONDS = 5.0
 _MAX_OVERLOAD_BACKOFF_SECONDS = 300.0
-# The first bound for a device that no round expects, once a server has refused its handshake.
-# Shorter delays multiply a storm's connections (journal/multi-job-check-in.md).
+# The first bound for a device that no round expects, once a server has refused its handshake. A
+# full link loses the refusal, so a first contact's second timeout counts as one. Shorter delays
+# multiply a storm's connections (journal/overload-control.md).
 _REFUSED_BACKOFF_SECONDS = 120.0
 # A round waits for an invited device.
 _MAX_INVITED_BACKOFF_SECONDS = 10.0
 # A candidate may be invited for this long. A member that must check in again this soon belongs to
-# a small fleet, whose rounds need it.
+# a small fleet, whose rounds need it. Without a reply for this long, a check-in is a first contact.
 _AWAITED_SECONDS = 60.0
 # msgspec accepts unions, which `type[T]` cannot express.
 _CHECK_IN_REPLY_TYPE = cast(type[CheckInReply], CheckInReply)
 
 
 class CheckInSender:
-    __slots__ = ("_client", "allows_hold", "awaited_until", "backoff_seconds")
+    __slots__ = ("_client", "allows_hold", "awaited_until", "backoff_seconds", "replied_at")
 
     def __init__(self, client: FailoverClient) -> None:
         self._client = client
         # Until this monotonic time, the backoff is bounded as for an invited device.
         self.awaited_until = -math.inf
+        # The monotonic time of the last reply.
+        self.replied_at = -math.inf
         # The longest delay after the next check-in that times out. A reply resets it.
         self.backoff_seconds = 0.0
         # False from a timeout until the wait ends, because a proxy may buffer held responses.
@@ -52,8 +55,8 @@ class CheckInSender:
 
         def record_head() -> None:
             """Until its body ends, a held response stands for `pending`."""
-            self.backoff_seconds = 0.0
-            self.awaited_until = time.monotonic() + _AWAITED_SECONDS
+            self.backoff_seconds, self.replied_at = 0.0, time.monotonic()
+            self.awaited_until = self.replied_at + _AWAITED_SECONDS
 
         try:
             reply = await self._client.send_message(
@@ -63,12 +66,16 @@ class CheckInSender:
             is_timeout = time.monotonic() - started_at >= _MIN_TIMEOUT_SECONDS
             if is_timeout and not isinstance(error, DeadNodeError):
                 self.allows_hold = False
+                is_first_contact = started_at >= self.replied_at + _AWAITED_SECONDS
                 if is_invited or started_at < self.awaited_until:
                     self.backoff_seconds = min(self.backoff_seconds, _MAX_INVITED_BACKOFF_SECONDS)
-                elif isinstance(error, HandshakeClosedError):
+                elif isinstance(error, HandshakeClosedError) or (
+                    is_first_contact and self.backoff_seconds
+                ):
                     self.backoff_seconds = max(self.backoff_seconds, _REFUSED_BACKOFF_SECONDS)
                 self._increase_backoff(error)
             raise
+        self.replied_at = time.monotonic()
         self.allows_hold |= isinstance(reply, wire.Assignment | wire.Rejection)
         # A redirect lasts for one round, so a node that has recovered gets its devices back.
         if isinstance(reply, wire.Rejection):

@@ -1,10 +1,10 @@
-// Prints the bounds of a check-in's first two delays. Usage: node check_backoff.mjs URL IS_AWAITED
+// Prints the bounds of a check-in's first two delays. Usage: node check_backoff.mjs URL LAST_REPLY
 
 import { Transport } from "../../../examples/javascript/transport.mjs";
 
-const [url, isAwaited] = process.argv.slice(2);
+const [url, lastReply] = process.argv.slice(2);
 const transport = new Transport([url], "token");
-if (isAwaited === "True") transport.awaitedEndTime = Infinity;
+if (lastReply !== "none") transport.recordReply(lastReply !== "rejected");
 const [delays, setRealTimeout] = [[], setTimeout];
 let isBetweenAttempts = false;
 Math.random = () => 1;

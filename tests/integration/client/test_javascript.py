@@ -245,13 +245,24 @@ async def test_frozen_tensor_arrives_exactly_and_is_not_uploaded(create_job):
     assert report["outcome"]["status"] == "accepted"
 
 
-@pytest.mark.parametrize(("is_awaited", "expected"), [(False, [120, 240]), (True, [10, 10])])
-async def test_closed_handshake_starts_a_long_backoff_unless_a_round_waits(is_awaited, expected):
+@pytest.mark.parametrize(
+    ("scheme", "last_reply", "expected"),
+    [
+        ("https", "none", [120, 240]),
+        ("https", "rejected", [120, 240]),
+        ("https", "invited", [10, 10]),
+        # Without a handshake, the late reset counts as a timeout.
+        ("http", "none", [0.1, 120]),
+        ("http", "rejected", [0.1, 5]),
+        ("http", "invited", [0.1, 5]),
+    ],
+)
+async def test_backoff_depends_on_the_failure_and_the_last_reply(scheme, last_reply, expected):
     async def close_handshake(_reader, writer):
         await asyncio.sleep(2.1)
         writer.transport.abort()
 
     async with await asyncio.start_server(close_handshake, "127.0.0.1", 0) as server:
-        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        async with start_node(DRIVER.with_name("check_backoff.mjs"), url, str(is_awaited)) as node:
+        url = f"{scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with start_node(DRIVER.with_name("check_backoff.mjs"), url, last_reply) as node:
             assert json.loads(await node.stdout.read()) == expected

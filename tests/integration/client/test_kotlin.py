@@ -374,6 +374,24 @@ async def test_backoff_is_short_only_while_an_invitation_is_recent(
     assert json.loads(file.read_text())["check_in_backoff_millis"] == 1000 * backoff_seconds
 
 
+@pytest.mark.parametrize(("age_seconds", "backoff_seconds"), [(0, 10), (3600, 120)])
+async def test_repeated_timeout_starts_the_long_backoff_only_for_a_first_contact(
+    create_job, start_device, tmp_path, age_seconds, backoff_seconds
+):
+    job = await create_job(1, 1, CONTENT)
+    file = tmp_path / "0" / job.job_id / "state.json"
+    async with FaultProxy(job.cluster, [("speed_test", "stall")]) as proxy:
+        async with start_device(job, proxy):
+            await wait_until(proxy.stalled.is_set)
+        state = json.loads(file.read_text()) | {"check_in_backoff_millis": 5000}
+        state["reply_time"] -= 1000 * age_seconds
+        file.write_text(json.dumps(state | {"invitation": {}, "awaited_end_time": 0}))
+        proxy.faults.append(("check_in", "stall"))
+        async with start_device(job, proxy) as process:
+            await read_events(process, "waiting")
+    assert json.loads(file.read_text())["check_in_backoff_millis"] == 1000 * backoff_seconds
+
+
 async def test_round_fits_in_a_heap_of_four_times_the_model(create_job, run_device):
     job = await create_job(1, 1, {"w": np.zeros(2**21)}, max_version=2, clip_norm=1000)
     assert list_names(await run_device(job)) == ["training", "accepted"] * 2 + ["job_finished"]

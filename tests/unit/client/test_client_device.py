@@ -400,6 +400,28 @@ async def test_backoff_is_short_only_while_an_assignment_is_recent(
     assert client.check_in_sender.backoff_seconds == backoff_seconds
 
 
+@pytest.mark.parametrize(
+    ("reply", "age_seconds", "backoff_seconds"),
+    [
+        (None, 0, 240),
+        (Rejection(RetryWindow(0, 0)), 70, 240),
+        (Rejection(RetryWindow(0, 0)), 50, 10),
+        (Pending(), 50, 10),
+    ],
+)
+async def test_second_timeout_starts_the_long_backoff_only_for_a_first_contact(
+    reply, age_seconds, backoff_seconds
+):
+    client, _ = create_client(*filter(None, [reply]), TIMEOUT, TIMEOUT)
+    if reply:
+        await client.check_in()
+    await asyncio.sleep(age_seconds)
+    for error_type in (TransportError, ThrottledError):
+        with pytest.raises(error_type):
+            await client.check_in_sender.send_check_in("http://a", b"", is_invited=False)
+    assert client.check_in_sender.backoff_seconds == backoff_seconds
+
+
 async def test_failover_avoids_every_node_that_is_reported_dead(delays):
     urls = [f"http://{host}" for host in "abcde"]
     for _ in range(20):

@@ -57,6 +57,7 @@ class Slot(Struct, order=True, gc=False):
     completed_round_id: int = 0
     routed_round_ids: dict[str, int] | None = None
     overload_backoff_seconds: float = 0.0
+    replied_at: float = -math.inf
     report_history: ReportHistory | None = None
     slot_state: SlotState | None = None
 
@@ -139,6 +140,7 @@ class Scheduler:
         if index != slot.device_index:
             slot.device_index, slot.highest_version, slot.completed_round_id = index, 0, 0
             slot.routed_round_ids = slot.report_history = slot.slot_state = None
+            slot.overload_backoff_seconds, slot.replied_at = 0.0, -math.inf
         phone, stored = self._population.derive_phone(index), self._target.stored_slots
         if stored and self._last_slot_state and phone.can_prefetch and not slot.slot_state:
             slot.slot_state = stored.create_state(phone.device_id, self._last_slot_state)
@@ -178,6 +180,7 @@ class Scheduler:
         client.completed_round_id = slot.completed_round_id
         client.routed_round_ids = slot.routed_round_ids or {}
         client.check_in_sender.backoff_seconds = slot.overload_backoff_seconds
+        client.check_in_sender.replied_at = slot.replied_at
         client.slot_state = slot.slot_state
         participation: Participation | None = None
 
@@ -272,6 +275,7 @@ class Scheduler:
                     break
             finally:
                 slot.overload_backoff_seconds = client.check_in_sender.backoff_seconds
+                slot.replied_at = client.check_in_sender.replied_at
         return None
 
     async def _send_check_in(

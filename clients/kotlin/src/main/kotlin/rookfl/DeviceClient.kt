@@ -362,6 +362,7 @@ private fun recordCheckIn(state: DeviceState, reply: JSONObject) {
     val delaySeconds = minSeconds + Random.nextDouble() * (maxSeconds - minSeconds)
     state.checkInTime = state.readTime() + (1000 * delaySeconds).toLong()
     state.checkInBackoffMillis = 0
+    state.replyTime = state.readTime()
     // A member that must check in again this soon belongs to a small fleet, whose rounds need it.
     val isAwaited = reply.getString("status") != "rejected"
     state.awaitedEndTime = if (isAwaited) state.readTime() + AWAITED_MILLIS else 0
@@ -375,7 +376,10 @@ private fun recordCheckIn(state: DeviceState, reply: JSONObject) {
 }
 
 private fun delayCheckIn(state: DeviceState, error: RookflException, isExpected: Boolean) {
-    val isRefused = error.code == OVERLOADED && !isExpected
+    // A full link loses the server's refusal, so a first contact's repeated timeout counts as one.
+    val isFirstContact = state.readTime() >= state.replyTime + AWAITED_MILLIS
+    val isRefusal = error.code == OVERLOADED || (error.code == TIMEOUT && isFirstContact)
+    val isRefused = isRefusal && !isExpected
     val minMillis = if (isRefused) REFUSED_CHECK_IN_BACKOFF_MILLIS else MIN_CHECK_IN_BACKOFF_MILLIS
     val maxMillis = if (isExpected) MAX_INVITED_BACKOFF_MILLIS else MAX_CHECK_IN_BACKOFF_MILLIS
     state.checkInBackoffMillis = (2 * state.checkInBackoffMillis).coerceIn(minMillis, maxMillis)

@@ -51,6 +51,8 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     var checkInBackoffMillis by LongField("check_in_backoff_millis")
     /** Until then a round may wait for this device, which is a candidate or invited. */
     var awaitedEndTime by LongField("awaited_end_time")
+    /** Of the last check-in that had a reply. */
+    var replyTime by LongField("reply_time")
     /** A CDN that has failed is not asked before this time. */
     var cdnRetryTime by LongField("cdn_retry_time")
     /** The size of the last round's download and upload. */
