@@ -34,6 +34,11 @@ The copy's baseline is the served release's copy if it has one, and otherwise it
 The text has no release number, since a device's number [depends on its route](release-routing.md). So the signature proves the origin of the files, and not that they are current.
 Clients rebuild the text from the fields that they use, so no second copy of the digests can disagree. Without a pinned key they check nothing: a key from the same reply would prove nothing.
 
+## The key of an earlier local cluster
+
+Only `deployment generate` added `release.key`, so a local cluster of 0.5.0 signed nothing after its upgrade. Starting a local coordinator now writes each missing copy, from the original, else from another coordinator, else as a new key.
+It replaces none, because apps pin the key, and a rotation changes the coordinators' files. A new command would have left the default unsigned. A key derived from a shared secret would be known to aggregators or operators, and change with its rotation.
+
 ## Times
 
 `python -m experiments.release_times`, with three coordinators on two cores of a busy machine, one run each. The release takes, in seconds:

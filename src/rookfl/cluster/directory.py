@@ -16,6 +16,7 @@ from rookfl.auth.secret_files import (
     Secret,
     load_key_ring,
 )
+from rookfl.auth.signing_keys import create_signing_key
 from rookfl.core.records.identifiers import Role
 from rookfl.core.settings.base import Settings
 from rookfl.node.config import AggregatorConfig, CoordinatorConfig, NodeConfig, NodeName
@@ -163,6 +164,15 @@ class ClusterDirectory:
                     f"{path} is from before a rotation, which has retired its CA; "
                     "run `rookfl certificate renew`"
                 )
+
+    def ensure_release_key(self) -> None:
+        """A cluster from before 0.6.0 has none. Apps pin it, so no existing copy is replaced."""
+        directories = [self.directory, *(self.directory / name for name in self.coordinator_names)]
+        paths = [directory / SECRETS_DIRECTORY / RELEASE_KEY_FILE for directory in directories]
+        for path in paths:
+            if not path.exists():
+                source = next(filter(Path.exists, paths), None)
+                write_private_file(path, read_secret(source) if source else create_signing_key())
 
     def copy_secrets_to_nodes(self) -> None:
         """Give each node's directory the current secrets of its role, and the trusted CAs."""

@@ -148,6 +148,8 @@ class LocalCluster(ClusterDirectory):
         with lock_file(self.directory / "cluster.lock"):
             if self._find_process(name):
                 return
+            if name in self.coordinator_names:
+                self.ensure_release_key()
             process_id = start_process(
                 command, node_directory / LOG_FILE, exit_with_parent=self._exit_with_parent
             )

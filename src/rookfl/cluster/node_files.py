@@ -14,8 +14,7 @@ from urllib.parse import urlsplit
 import tomli_w
 
 from rookfl.auth.certificates import CertificateAuthority, read_hosts
-from rookfl.auth.secret_files import CLUSTER_KEY_FILE, RELEASE_KEY_FILE, Secret
-from rookfl.auth.signing_keys import ensure_signing_key
+from rookfl.auth.secret_files import CLUSTER_KEY_FILE, Secret
 from rookfl.cluster.directory import (
     AUTHORITY_KEY_FILE,
     CA_FILE,
@@ -195,7 +194,7 @@ def update_cluster_files(
         **({"selectors": [node.name for node in selectors]} if selectors else {}),
     }
     _write_table(directory / CLUSTER_FILE, cluster_table)
-    ensure_signing_key(directory / SECRETS_DIRECTORY / RELEASE_KEY_FILE)
+    ClusterDirectory(directory).ensure_release_key()
     ClusterDirectory(directory).copy_secrets_to_nodes()
     for path in [*directory.iterdir(), directory]:
         sync_directory(path)

@@ -18,6 +18,7 @@ import msgspec
 import psutil
 import pytest
 
+from rookfl.auth.signing_keys import create_signing_key, format_public_key, read_signing_key
 from rookfl.cluster.local import LocalCluster
 from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH
 from rookfl.system.process.identity import identify_process
@@ -49,6 +50,30 @@ def wait_for_exit(processes):
     while any(process.is_running for process in processes):
         assert time.monotonic() < deadline
         time.sleep(0.05)
+
+
+def test_start_adds_a_missing_release_key_and_replaces_no_copy(tmp_path):
+    cluster = LocalCluster.create(tmp_path, aggregator_count=1)
+    original, *copies = paths = [
+        tmp_path / name / "secrets/release.key" for name in ("", *cluster.coordinator_names)
+    ]
+
+    def start_without(deleted_paths):
+        for path in deleted_paths:
+            path.unlink()
+        try:
+            cluster.start_node(cluster.coordinator_names[0])
+        finally:
+            cluster.stop()
+        assert sorted(tmp_path.rglob("release.key")) == sorted(paths)
+        return [format_public_key(read_signing_key(path)) for path in paths]
+
+    # Like the directory of release 0.5.0.
+    keys = start_without(paths)
+    assert len(set(keys)) == 1
+    assert start_without([original, copies[0]]) == keys
+    original.write_text(create_signing_key())
+    assert start_without([])[1:] == keys[1:]
 
 
 def test_cluster_commands_restart_a_cluster(tmp_path):
