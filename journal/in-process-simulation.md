@@ -24,6 +24,7 @@ The options without numbers were compared by reasoning, and not built.
 
 - **Reused workers trained with old code** after a module was reloaded. Each call of `simulate_job` now starts its own, and only a sweep reuses them.
 - A function that imported PyTorch itself was not seeded, and `sys.exit(0)` in a function ended a sweep silently.
+- Training that gave NaN stalled with only "0 updates arrived". The reason now has the number of such phones, in plain and secure jobs.
 - A second Ctrl-C broke the workers' shutdown, and the command hung.
 - The benchmarks' pseudonyms were indices, which a private job cannot check. The separation also has to count versions and not attempts.
 

@@ -75,6 +75,16 @@ def test_private_job_ends_with_its_budget_and_counts_each_user_once():
         run_job(job)
 
 
+@pytest.mark.parametrize("settings", [{}, {"secure_aggregation": {}}])
+def test_stalled_job_names_training_that_gives_nan(settings):
+    def train(model, settings, data):
+        model["weights"] += np.nan
+        return TrainingResult(model, len(data))
+
+    with pytest.raises(StalledJobError, match=r"training of [1-9]\d* phones gave NaN or infinity"):
+        simulate_job(MODEL, train, DATA_BY_USER, JOB | settings, process_count=1)
+
+
 def test_secure_job_does_not_depend_on_the_process_count():
     job = JOB | {"secure_aggregation": {}, "max_version": 2}
     assert get_bytes(run_job(job)) == get_bytes(run_job(job, process_count=1))

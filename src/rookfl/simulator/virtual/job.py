@@ -153,6 +153,12 @@ class VirtualJob:
             accuracies = self.task.compute_accuracies(self.model)
         except InvalidRoundError as error:
             accuracies, abandon_reason = None, str(error)
+            # A virtual phone aborts for no other cause.
+            if aborted_count := len(accumulator.aborted):
+                abandon_reason += (
+                    f". The training of {aborted_count} phones gave NaN or infinity; "
+                    "check the training function, or lower training.learning_rate"
+                )
         update_count = len(accumulator.entries)
         self.last_round = rounds.Round(
             round_id,
