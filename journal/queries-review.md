@@ -1,6 +1,6 @@
 # Review of federated queries
 
-A second reading of the [privacy argument](queries.md#the-privacy-argument) against the code, and of the error bounds. The argument holds after two fixes.
+A second reading of the [privacy argument](queries.md#the-privacy-argument) against the code, and of the error bounds. The argument holds after three fixes.
 
 ## Privacy
 
@@ -12,8 +12,7 @@ A second reading of the [privacy argument](queries.md#the-privacy-argument) agai
 | The noise has that budget | Holds. autodp's exact Gaussian bound gives 0.094, 0.943 and 9.51 for the multipliers of epsilon 0.1, 1 and 10. That is the continuous mechanism; the gap is the conversion from zCDP. Only one pair's noise is counted. |
 | No record has a rare word | In one run with 98 devices and a killed leader, each device had a word of its own. None was in any node's files, logs or etcd. |
 
-One leak remains. If servers send a query whose kind does not fit the type of the app's values, a device with values raises an error, and one with an empty list answers.
-They learn whether it has any. An app that checks `query.kind` and declines hides this. The SDK could, if apps declared the type.
+A query whose kind did not fit the type of the app's values [revealed whether a device has any](bugs/value-type-reveals-device-data.md). Such values are now omitted.
 
 A release's report summed only its training jobs. It now says that the budgets of the queries behind its vocabulary must be added. It says so always, because a word list
 can also arrive in an uploaded model, and no record links a reviewed file to its query.

@@ -92,7 +92,7 @@ It holds against all servers with any one key holder if the holders list the job
 |---|---|
 | 1. For any state and values, a device's vector has a norm of at most 1. A mean has two values of at most 1/√2, a histogram's sum to 1, and words are divided by their norm after all collisions. | `create_vector`, `AnswerEncoder.kt`, `test_no_values_exceed_the_norm_that_the_noise_covers` |
 | 2. Its words are that times at most `unit`, rounded toward 0. It refuses a `max_norm` below `unit + 1`, which covers floating-point errors, and a weight above `max_weight`. | `encode_answer`, `decode_answer_plan` |
-| 3. Nothing else that it sends depends on its values. The report has a fixed size, no tail and an example count of 1, also without values. Long words are dropped silently. | `create_answer` |
+| 3. Nothing else that it sends depends on its values. The report has a fixed size, no tail and an example count of 1, also without values. Long words, NaN and values of another type are omitted, and raise no error. | `create_answer`, `filter_values` |
 | 4. Each pair of holders adds discrete Gaussian noise of `noise_multiplier × max_norm` to every value, read from the descriptor that the device's envelopes bind. Servers get no sum without it. | `draw_noise`, `get_max_norm`, unchanged |
 | 5. The sums use the series `evaluation` of an exclusive budget: independent noise, and a device in at most one sum of the job ID, also if that sum is lost. The holders enforce both. | `describe_attempt`, `create_noise_budget`, `budget_ledger.py` |
 | 6. One such sum has the whole (epsilon, delta), by OpenDP. Each device is in one, so all rounds compose in parallel, although each question depends on earlier sums. | `test_all_rounds_together_have_the_budget` |

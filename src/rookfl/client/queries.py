@@ -10,7 +10,7 @@ from rookfl.client.results import UNSAFE_ASSIGNMENT, DeviceRefusalError
 from rookfl.client.training import Update
 from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.records.queries import QueryState
-from rookfl.core.secure.answers import Values, encode_answer, read_query_state
+from rookfl.core.secure.answers import Values, encode_answer, filter_values, read_query_state
 from rookfl.core.settings.query import QueryConfig
 from rookfl.protocol.device import Assignment
 
@@ -20,15 +20,18 @@ QueryFunction = Callable[[QueryConfig], Values | Awaitable[Values | None] | None
 
 async def compute_answer(
     get_values: QueryFunction, model_content: bytes, assignment: Assignment
-) -> Update | None:
-    """Return None if `get_values` declines."""
+) -> tuple[Update | None, int]:
+    """Return the answer, or None if `get_values` declines, and the number of invalid values."""
     try:
         state = read_query_state(model_content)
     except MaskingError as error:
         raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error
     returned = await asyncio.to_thread(get_values, state.query)
     values = await returned if inspect.isawaitable(returned) else returned
-    return None if values is None else create_answer(state, values, assignment)
+    if values is None:
+        return None, 0
+    valid_values, invalid_value_count = filter_values(state.query, values)
+    return create_answer(state, valid_values, assignment), invalid_value_count
 
 
 def create_answer(state: QueryState, values: Values, assignment: Assignment) -> Update:

@@ -34,3 +34,5 @@ class RoundResult:
     assignment: Assignment
     receipt: Receipt | None = None
     error: ProtocolError | None = None
+    # The values that a query's answer omits for their type, or as NaN. It is private data.
+    invalid_value_count: int = 0

@@ -63,6 +63,10 @@ def test_kotlin_refuses_an_invalid_query_state_whatever_the_values(tmp_path):
 
     cases = [
         create_case("heavy-hitters", "secret", ["a"] * 4095 + ["secret"]),
+        create_case("heavy-hitters", 1),
+        create_case("histogram", None, categories=["a"]),
+        create_case("histogram", "secret", bounds=[0]),
+        create_case("mean", "secret", bounds=[0, 1]),
         create_case("heavy-hitters", "secret", ["a"] * 4096 + ["secret"]),
         create_case("heavy-hitters", "secret", max_word_size=None),
         create_case("histogram", "secret", categories=["a"] * 1024 + ["secret"]),
@@ -73,7 +77,7 @@ def test_kotlin_refuses_an_invalid_query_state_whatever_the_values(tmp_path):
     ]
     (path := tmp_path / "cases.json").write_text(json.dumps(cases))
     lines = read_output_lines(*build_kotlin_client(), "rookfl.CheckQueryStatesKt", path)
-    assert lines == ["true true"] + ["false false"] * 7
+    assert lines == ["true true"] * 5 + ["false false"] * 7
 
 
 def test_kotlin_matches_the_vectors():

@@ -144,9 +144,8 @@ async def test_blocking_and_persistent_clients_answer_a_mean(job, cluster, trans
     await create_query(job, 1, "mean", bounds=(0, 10))
     token, secure = enroll_device(cluster, f"{job.job_id}-blocking")
     with DeviceClient(cluster.device_urls, job.job_id, token, secure=secure) as client:
-        with pytest.raises(ValueError, match="NaN"):
-            await asyncio.to_thread(client.run_query, lambda _: [math.nan])
-        assert (await asyncio.to_thread(client.run_query, lambda _: [1])).outcome == "accepted"
+        result = await asyncio.to_thread(client.run_query, lambda _: [math.nan, "a", 1])
+    assert (result.outcome, result.invalid_value_count) == (Outcome.ACCEPTED, 2)
     token, secure = enroll_device(cluster, f"{job.job_id}-persistent")
 
     async def get_token(_):
@@ -159,6 +158,16 @@ async def test_blocking_and_persistent_clients_answer_a_mean(job, cluster, trans
 
     (row,) = (await job.operator.get_query_result(job.job_id, WAIT_TIMEOUT_SECONDS)).rows
     assert row.value == pytest.approx(7, abs=1.5)
+
+
+async def test_servers_see_equal_outcomes_with_and_without_values_of_another_type(job):
+    await create_query(job, 4, "histogram", bounds=(0,))
+    for version in (1, 2):
+        await answer_round(job, version, [[], ["secret"], [math.nan], ["secret", 1]])
+        updates = (await job.operator.get_manifest(job.job_id, version)).updates
+        assert [update.example_count for update in updates] == [1] * 4
+    rows = (await job.operator.get_query_result(job.job_id)).rows
+    assert [row.value for row in rows] == pytest.approx([0, 1 / 4], abs=0.05)
 
 
 async def test_training_app_answers_only_the_queries_that_it_allows(job, cluster, transport):
@@ -204,29 +213,30 @@ async def test_vocabulary_files_remap_a_source_and_the_model_records_the_list(jo
         await create_child("child", job.job_id, **files)
 
 
-async def answer_with_kotlin(job, directory, kind, settings, values):
+async def answer_with_kotlin(job, directory, kind, settings, values, invalid_value):
     await create_query(job, 4, kind, **settings)
     tokens, variables = enroll_processes(
         job.cluster, 4 * len(QueryConfig(kind, 1, **settings).stages)
     )
     command = [*build_kotlin_client(), "-XX:TieredStopAtLevel=1", "rookfl.TestDeviceKt"]
     arguments = command, job.job_id, job.cluster.device_urls, tokens, directory / job.job_id
-    options = {"variables": variables, "queries": [job.job_id], "values": values}
+    options = {"variables": variables, "queries": [job.job_id], "values": [*values, invalid_value]}
     async with start_device_process(*arguments, **options) as process:
         assert (await read_events(process, "answering"))[-1]["kind"] == kind
+        assert (await read_events(process, "accepted"))[-1]["invalid_value_count"] == 1
         result = await job.operator.get_query_result(job.job_id, WAIT_TIMEOUT_SECONDS)
     return {row.label: row.value for row in result.rows}
 
 
 async def test_kotlin_devices_answer_concurrent_queries_of_every_kind(cluster, transport, tmp_path):
     cases = [
-        ("heavy-hitters", {}, [*WORDS[1:5], "y" * 25], dict.fromkeys(WORDS[1:5], 0.5)),
-        ("histogram", {"bounds": (2,)}, [1, 2, 2.5, 9], {"[-inf, 2)": 0.25, "[2, inf)": 0.75}),
-        ("histogram", {"categories": ("a",)}, ["a", "a", "a", "b"], {"a": 0.75, None: 0.25}),
-        ("mean", {"bounds": (-1, 1)}, [0, 7], {"mean": 0.5}),
+        ("heavy-hitters", {}, [*WORDS[1:5], "y" * 25], 1, dict.fromkeys(WORDS[1:5], 0.5)),
+        ("histogram", {"bounds": (2,)}, [1, 2, 2.5, 9], "a", {"[-inf, 2)": 0.25, "[2, inf)": 0.75}),
+        ("histogram", {"categories": ("a",)}, ["a", "a", "a", "b"], 1, {"a": 0.75, None: 0.25}),
+        ("mean", {"bounds": (-1, 1)}, [0, 7], "a", {"mean": 0.5}),
     ]
     await asyncio.to_thread(build_kotlin_client)
     results = await asyncio.gather(
-        *(answer_with_kotlin(Job(cluster, transport), tmp_path, *case[:3]) for case in cases)
+        *(answer_with_kotlin(Job(cluster, transport), tmp_path, *case[:4]) for case in cases)
     )
-    assert results == [pytest.approx(case[3], abs=0.08) for case in cases]
+    assert results == [pytest.approx(case[4], abs=0.08) for case in cases]

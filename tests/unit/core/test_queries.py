@@ -15,7 +15,12 @@ from rookfl.core.queries.rounds import create_query_descriptor, derive_query_pla
 from rookfl.core.queries.stages import RoundSum, advance_state
 from rookfl.core.records.manifest import LearningState
 from rookfl.core.records.queries import QueryState
-from rookfl.core.secure.answers import create_vector, decode_answer_plan, encode_answer
+from rookfl.core.secure.answers import (
+    create_vector,
+    decode_answer_plan,
+    encode_answer,
+    filter_values,
+)
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import InvalidModelError
@@ -98,14 +103,17 @@ def test_rounding_error_of_a_mean_does_not_exceed_the_norm(bounds, values):
     [
         (MEAN, ["secret"]),
         (MEAN, [math.nan]),
+        (HISTOGRAM, ["secret"]),
+        (QueryConfig("histogram", 1, categories=("a",)), [1]),
+        (HEAVY_HITTERS, [1]),
+        (HEAVY_HITTERS, 1),
         (HEAVY_HITTERS, "secret"),
         (HEAVY_HITTERS, [b"secret"]),
     ],
 )
-def test_invalid_values_are_refused_without_being_quoted(query, values):
-    with pytest.raises((TypeError, ValueError), match="expected") as error:
-        create_vector(QueryState(query, "query", 0), values, np.random.default_rng(0))
-    assert "secret" not in str(error.value)
+def test_invalid_values_give_the_vector_of_a_device_without_values(query, values):
+    assert not create_vector(QueryState(query, "query", 0), values, np.random.default_rng(0)).any()
+    assert filter_values(query, values) == ([], 1)
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Mapping
+from dataclasses import replace
 
 from rookfl.client.device.check_in import DeviceCheckIns
 from rookfl.client.device.releases import DeviceReleases
@@ -62,9 +63,10 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
             ]
         except ProtocolError as error:
             return await self.decline_assignment(assignment, error)
+        invalid_count = 0
         try:
             if get_values := self.other_jobs.queries.get(assignment.job_id):
-                update = await compute_answer(get_values, contents[0], assignment)
+                update, invalid_count = await compute_answer(get_values, contents[0], assignment)
             elif assignment.evaluated_models:
                 update = await compute_scores(train, contents, assignment)
             else:
@@ -78,7 +80,8 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
             raise
         if update is None:
             return await self.decline_assignment(assignment)
-        return await self._submit_update(assignment, update)
+        result = await self._submit_update(assignment, update)
+        return replace(result, invalid_value_count=invalid_count)
 
     def check_assignment(self, assignment: Assignment) -> None:
         """Raise `RefusalError` if the assignment's secure aggregation, or its lack, is unsafe."""

@@ -80,7 +80,7 @@ def encode_answer(
     values: Values,
     generator: np.random.Generator,
 ) -> EncodedUpdate:
-    """Raises `MaskingError` for an unsafe round, and `TypeError` or `ValueError` for `values`."""
+    """Raises `MaskingError` for an unsafe round. No error depends on `values`."""
     plan = decode_answer_plan(descriptor)
     if weight > plan.max_weight:
         raise MaskingError(f"correction is {weight}; max_weight is {plan.max_weight}")
@@ -100,10 +100,10 @@ def create_vector(
 ) -> NDArray[np.float64]:
     """Return a vector whose norm is at most 1, whatever `state` and `values` are."""
     query, vector = state.query, np.zeros(STAGE_SIZES[state.stage][0])
-    checked = _check_values(query, values)
-    if not checked:
-        return vector
+    checked, _ = filter_values(query, values)
     if state.stage == "mean":
+        if not checked:
+            return vector
         low, high = query.bounds
         mean = math.fsum(min(max(value, low), high) for value in checked) / len(checked)
         # Rounding can put the mean outside narrow bounds, above all that of float32 values.
@@ -116,10 +116,22 @@ def create_vector(
             vector[
                 indices.get(value, len(indices)) if is_text else bisect.bisect(query.bounds, value)
             ] += 1
-        return vector / len(checked)
+        return vector / max(1, len(checked))
     for index, sign in _iterate_word_entries(state, checked, generator):
         vector[index] += sign
     return vector / max(1.0, math.sqrt(np.square(vector).sum()))
+
+
+def filter_values(query: QueryConfig, values: Values) -> tuple[list[Any], int]:
+    """Return the values of the type that `query` expects, without NaN, and the number of others.
+
+    Servers choose that type and would see an error, which would reveal that the device has values.
+    """
+    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+        return [], 1
+    items, expected_type = list(values), Real if query.bounds else str
+    valid_items = [item for item in items if isinstance(item, expected_type) and item == item]
+    return valid_items, len(items) - len(valid_items)
 
 
 def mix_bits(state: Any, value: Any) -> Any:
@@ -169,20 +181,6 @@ def _iterate_word_entries(
             yield compute_bucket(seed, words[index].encode()), 1
         else:
             yield from iterate_spelling(seed, state.round_index, words[index].encode())
-
-
-def _check_values(query: QueryConfig, values: Values) -> list[Any]:
-    """No message has a value, because apps send their logs to servers."""
-    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
-        raise TypeError(f"the query's function returned a {type(values).__name__}; expected a list")
-    checked: list[Any] = list(values)
-    expected_type, name = (Real, "numbers") if query.bounds else (str, "strings")
-    for value in checked:
-        if not isinstance(value, expected_type):
-            raise TypeError(f"the query's values have a {type(value).__name__}; expected {name}")
-        if query.bounds and value != value:
-            raise ValueError("the query's values have NaN; expected numbers")
-    return checked
 
 
 # The devices of a simulator process share it.

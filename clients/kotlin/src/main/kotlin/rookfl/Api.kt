@@ -131,6 +131,8 @@ data class RoundResult(
     val nextCallDelayMillis: Long?,
     val updateId: String? = null,
     val error: RookflException? = null,
+    /** The values that this call's answer to a query omits for their type, or as NaN. It is private data. */
+    val invalidValueCount: Int = 0,
 )
 
 /** A model or an artifact. [file] is deleted when the call that returned it fetches another. */

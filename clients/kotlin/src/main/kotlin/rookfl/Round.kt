@@ -47,6 +47,7 @@ internal class Round(
     private val isEvaluation = evaluatedModels.isNotEmpty()
     private val training = assignment.optJSONObject("training") ?: JSONObject()
     private val meter = DownloadMeter()
+    private var invalidValueCount = 0
     private val updateId: String?
         get() = state.updateHeaders?.getString(UPDATE_ID_HEADER)
 
@@ -134,8 +135,10 @@ internal class Round(
         val encoder = AnswerEncoder(checkNotNull(descriptor), checkNotNull(secure))
         val file = downloadModels(listOf(assignment.getJSONObject("model"))).single()
         state.checkByteLimit(getReportSize(descriptor, session.getToken()))
+        val (update, invalidCount) = encoder.encodeAnswer(file, source) ?: return null
+        invalidValueCount = invalidCount
         // The example count would reveal how many values the device has.
-        return encoder.encodeAnswer(file, source)?.let { writeMaskedUpdate(descriptor, it, 1) }
+        return writeMaskedUpdate(descriptor, update, 1)
     }
 
     private fun writeMaskedUpdate(
@@ -310,7 +313,7 @@ internal class Round(
                 error?.code == DAILY_LIMIT -> Outcome.LIMIT_REACHED
                 else -> Outcome.NOT_COUNTED
             }
-        val result = RoundResult(outcome, null, updateId, error.takeUnless { isAccepted })
+        val result = RoundResult(outcome, null, updateId, error.takeUnless { isAccepted }, invalidValueCount)
         val roundId = assignment.getLong("round_id")
         if (jobId == entryJobId) state.completedRoundId = roundId
         else state.recordRoutedRound(jobId, roundId, namedJobId)

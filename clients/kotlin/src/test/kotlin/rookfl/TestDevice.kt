@@ -115,6 +115,7 @@ private fun runDevice(arguments: List<String>, token: String, index: Int, http: 
             "update_id" to result.updateId,
             "delay_millis" to result.nextCallDelayMillis,
             "error" to result.error?.code,
+            "invalid_value_count" to result.invalidValueCount,
             "thread_cpu_nanos" to ManagementFactory.getThreadMXBean().currentThreadCpuTime,
             "process_cpu_nanos" to system.processCpuTime,
         )

@@ -51,8 +51,8 @@ internal class AnswerEncoder(private val descriptor: Descriptor, secure: JSONObj
         }
     }
 
-    /** Returns null if [source] declines. */
-    fun encodeAnswer(file: ModelFile, source: ValueSource): EncodedUpdate? {
+    /** Returns the answer and the number of invalid values, or null if [source] declines. */
+    fun encodeAnswer(file: ModelFile, source: ValueSource): Pair<EncodedUpdate, Int>? {
         checkSafety(STATE_TENSOR_NAME in file.shapes) { "the model has no $STATE_TENSOR_NAME" }
         val tensor = file.readIntegers(STATE_TENSOR_NAME)
         val state = QueryState(JSONObject(String(ByteArray(tensor.size) { tensor[it].toByte() })))
@@ -60,12 +60,13 @@ internal class AnswerEncoder(private val descriptor: Descriptor, secure: JSONObj
         checkSafety(sizes == STAGE_SIZES[state.stage] && descriptor.tailCount == 0) {
             "value_count and bits are $sizes, which do not fit the query's state"
         }
-        val vector = state.createVector(source.getValues(JSONObject("${state.query}")) ?: return null)
+        val values = source.getValues(JSONObject("${state.query}")) ?: return null
+        val vector = state.createVector(values)
         val factor = if (state.stage in setOf("locate", "spell")) 1.0 else 1.0 * weight / maxWeight
         // The conversion rounds toward 0, so it lengthens no vector.
         return EncodedUpdate(weight, LongArray(0)) { words, start, count ->
             repeat(count) { words[it] = (vector[start + it] * (unit * factor)).toInt() }
-        }
+        } to values.count { !state.isValidValue(it) }
     }
 }
 
@@ -96,12 +97,16 @@ internal class QueryState(fields: JSONObject) {
         }
     }
 
-    /** Returns a vector whose norm is at most 1. No message has a value, because logs are uploaded. */
-    fun createVector(values: Collection<Any>): DoubleArray {
-        val hasNumbers = bounds.isNotEmpty()
-        require(values.all { if (hasNumbers) it is Number && !it.toDouble().isNaN() else it is String }) {
-            "the query's values are invalid; expected ${if (hasNumbers) "numbers" else "strings"}"
-        }
+    /** A Java app's collection can contain null. */
+    fun isValidValue(value: Any?): Boolean =
+        if (bounds.isEmpty()) value is String else value is Number && !value.toDouble().isNaN()
+
+    /**
+     * Returns a vector whose norm is at most 1. It omits invalid values: servers choose the expected
+     * type and would see an error, which would reveal that the device has values.
+     */
+    fun createVector(appValues: Collection<Any?>): DoubleArray {
+        val values = appValues.filter(::isValidValue)
         val vector = DoubleArray(STAGE_SIZES.getValue(checkNotNull(stage)).first)
         if (values.isEmpty()) return vector
         val numbers = values.filterIsInstance<Number>().map(Number::toDouble)
