@@ -1,6 +1,6 @@
-"""`benchmarks.real_text.curve` with the phones' training on a GPU (journal/real-text-targets.md).
+"""A curve of `benchmarks.release_comparison`, trained on a GPU (journal/real-text-targets.md).
 
-    python -m experiments.accelerated_text lstm-large SEED ROUND_COUNT --process-count 4
+    python -m experiments.accelerated_text lstm-large SEED MAX_ROUND_COUNT --process-count 4
 
 An 8 MB round needs about 300 CPU-seconds with the phones' kernels. Only their SGD and the scoring
 use PyTorch here. Copies, samples, sums, the optimizer and the clock are those of `VirtualJob`.
@@ -21,8 +21,8 @@ from torch.func import grad, vmap
 from torch.nn import functional
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
-from benchmarks.real_text.curve import print_attempts
 from benchmarks.real_text.tasks import _METRICS_INTERVAL, LocalUpdate, TextTask, VirtualJob
+from benchmarks.release_comparison.curve import BASELINES, print_attempts
 from rookfl.core.config import JobConfig
 from rookfl.simulator.model import SgdSettings, parse_sgd_settings
 from rookfl.simulator.text.corpus import FIRST_WORD, PADDING, Windows, count_targets
@@ -156,7 +156,7 @@ class AcceleratedTask(TextTask):
         ]
 
 
-def run_experiment(preset: str, seed: int, round_count: int, process_count: int = 4) -> None:
+def run_experiment(preset: str, seed: int, max_round_count: int, process_count: int = 4) -> None:
     task = AcceleratedTask(preset, seed, "test")
     job = task.create_job(JobConfig())
 
@@ -172,7 +172,7 @@ def run_experiment(preset: str, seed: int, round_count: int, process_count: int 
 
     job.sum_updates = sum_updates
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
-        print_attempts(job, round_count)
+        print_attempts(job, BASELINES[preset], max_round_count)
 
 
 if __name__ == "__main__":

@@ -13,9 +13,11 @@ from unittest.mock import patch
 import numpy as np
 import typer
 
-from benchmarks.accuracy.cases import CASES, Case
+from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
+from benchmarks.accuracy.metrics import interpolate_costs
 from benchmarks.real_text.tasks import TextTask
+from benchmarks.release_comparison.curve import SMALL_COHORTS, create_heavy_case
 from rookfl.core.config import JobConfig
 from rookfl.core.devices import work_plan
 from rookfl.core.records import budgets
@@ -23,7 +25,6 @@ from rookfl.core.records.manifest import GroupStatistics
 from rookfl.core.rounds import budget
 from rookfl.core.weighting import completion, main_effects, measured_weights, weight_limit
 from rookfl.simulator.language import DIALECT_COUNT
-from rookfl.simulator.scenario import Distribution, Group, Scenario
 from rookfl.simulator.virtual import timeline
 
 _GAP_SECONDS = 1.0
@@ -37,20 +38,10 @@ _ORACLE_SETTINGS = {
 }
 
 
-def create_heavy_case(speed_factor):
-    group = Group(
-        example_count=Distribution(32, 1.4, min=2, max=4000),
-        upload_mbit_per_second=Distribution(5 * speed_factor, 0.5, 1.12, 0.5, 100),
-        download_mbit_per_second=Distribution(10 * speed_factor, 0.5, 1.12, 0.5, 200),
-    )
-    return Case(Scenario(language_seed=11, groups=(group,)))
-
-
 WORKLOADS = {
     "default": (CASES["default"], 6000),
     "heavy": (create_heavy_case(1), 6000),
-    "heavy-2000": (create_heavy_case(0.5), 2000),
-    "heavy-600": (create_heavy_case(0.5), 600),
+    **SMALL_COHORTS,
 }
 
 
@@ -132,19 +123,6 @@ def create_job(workload, seed, is_oracle):
     return job_type(case.replace_seed(seed), config, "validation")
 
 
-def format_costs(attempts, target):
-    """Interpolate the costs at which the mean of three versions first reaches `target`."""
-    published = [index for index, attempt in enumerate(attempts) if attempt.accuracies]
-    accuracies = [np.mean(attempts[index].accuracies) for index in published]
-    means = np.convolve(np.pad(accuracies, 1, "edge"), [1 / 3] * 3, "valid")
-    if not (end := int(np.argmax(means >= target))):
-        return f"the target {target} is not reached"
-    costs = np.cumsum([(1, item.seconds, item.phone_bytes / 1e9) for item in attempts], axis=0)
-    before, after = costs[published[end - 1 : end + 1]]
-    fraction = (target - means[end - 1]) / (means[end] - means[end - 1])
-    return "{:.1f} rounds, {:.0f} s, {:.0f} GB".format(*(before + fraction * (after - before)))
-
-
 def run_experiment(
     workload: str,
     seed: int,
@@ -159,7 +137,10 @@ def run_experiment(
             stack.enter_context(ARMS[name](float(value)))
         attempts = create_job(workload, seed, is_oracle).run_attempts(round_count)
     final = np.mean([item.accuracies for item in attempts if item.accuracies][-5:], axis=0)
-    print(f"{format_costs(attempts, target)}; final {final.mean():.2f}, lowest {final.min():.2f}")
+    costs = "{:.1f} rounds, {:.0f} s, {:.0f} GB".format(
+        *interpolate_costs(attempts, target) / [1, 1, 1e9]
+    )
+    print(f"{costs}; final {final.mean():.2f}, lowest {final.min():.2f}")
 
 
 if __name__ == "__main__":

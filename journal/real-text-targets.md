@@ -7,5 +7,5 @@ The paired counts of [random-start](random-start.md#result) came from a script t
 
 ## Method
 
-`benchmarks.real_text.comparison` runs both source trees with the same seeds on the virtual clock. `experiments.accelerated_text` does that for the 8 MB LSTM, with the phones' SGD on a GPU.
+`benchmarks.release_comparison` runs both source trees with the same seeds on the virtual clock. `experiments.accelerated_text` does that for the 8 MB LSTM, with the phones' SGD on a GPU.
 On a CPU, its deltas differ from those of the phones' kernels by 2e-6 of their norm.

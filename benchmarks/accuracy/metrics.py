@@ -41,6 +41,19 @@ def summarize_run(attempts, baseline_accuracies, target_gap=TARGET_GAP):
     return Summary(float(final.mean()), float(np.max(baseline_accuracies - final)), *costs)
 
 
+def interpolate_costs(attempts, target_accuracy):
+    """Return the rounds, seconds and bytes until the mean of three versions reaches the target."""
+    published = [index for index, attempt in enumerate(attempts) if attempt.accuracies]
+    accuracies = [np.mean(attempts[index].accuracies) for index in published]
+    means = np.convolve(np.pad(accuracies, 1, "edge"), [1 / 3] * 3, "valid")
+    if not (end := int(np.argmax(means >= target_accuracy))):
+        return np.full(3, math.inf)
+    costs = np.cumsum([(1, item.seconds, item.phone_bytes) for item in attempts], axis=0)
+    before, after = costs[published[end - 1 : end + 1]]
+    fraction = (target_accuracy - means[end - 1]) / (means[end] - means[end - 1])
+    return before + fraction * (after - before)
+
+
 def summarize_seeds(runs, baseline_accuracies):
     """Return the mean of the accuracy figures and the median of the costs."""
     values = np.array([structs.astuple(summarize_run(run, baseline_accuracies)) for run in runs])
