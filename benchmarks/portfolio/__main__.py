@@ -47,16 +47,20 @@ from testkit.network import enter_private_namespaces
 async def measure_region_loss(cluster, languages, round_count, timeout_seconds):
     region = cluster.find_leading_region([language.leader for language in languages])
     led_count = sum(cluster.regions[language.leader] == region for language in languages)
+    loss_unix_time = time.time()
+    print(json.dumps({"lost_region": region, "unix_time": round(loss_unix_time, 1)}), flush=True)
     cluster.set_region_connected(region, False)
-    summary = await jobs.measure_recovery(languages, round_count, timeout_seconds)
+    await jobs.wait_for_recovery(languages, loss_unix_time, timeout_seconds)
     cluster.set_region_connected(region, True)
+    summary = jobs.summarize_loss(languages, loss_unix_time, round_count)
     return {"lost_leader_count": led_count} | summary
 
 
 def compare_rounds(references, languages, round_count):
+    alone = {item.config.cohort_size: item.get_mean_seconds(round_count) for item in references}
     rows, ratios = {}, []
-    for reference in references:
-        size, alone_seconds = reference.config.cohort_size, reference.get_mean_seconds(round_count)
+    for size in dict.fromkeys(language.config.cohort_size for language in languages):
+        alone_seconds = alone.get(size)
         peers = [language for language in languages if language.config.cohort_size == size]
         seconds = [language.get_mean_seconds(round_count) or math.inf for language in peers]
         ratios.append(max(seconds) / alone_seconds if alone_seconds else math.inf)
@@ -71,7 +75,7 @@ def compare_rounds(references, languages, round_count):
 def read_totals(meter, cluster, languages, simulations):
     """Return the time, the number of versions, and the CPU seconds by role."""
     process_ids = {
-        "simulator": [i for item in simulations for i in item.get_process_ids()],
+        "simulator": jobs.list_process_ids(simulations),
         "delay_line": cluster.delay_process_ids,
     }
     cpu_seconds = meter.get_cpu_seconds_by_role() | {
@@ -88,7 +92,14 @@ def summarize_costs(start, end):
 
 
 async def measure_portfolio(
-    cluster, references, languages, model, round_count, timeout_seconds, has_stored_state
+    cluster,
+    references,
+    languages,
+    model,
+    round_count,
+    timeout_seconds,
+    has_stored_state,
+    start_interval_seconds,
 ):
     meter, version = ServerMeter(cluster), jobs.WARMUP_COUNT + round_count
     load_meters = [LoadMeter(lambda: cluster.delay_process_ids)]
@@ -96,19 +107,25 @@ async def measure_portfolio(
     loss = {"region_loss_delay_seconds": None}
 
     async def wait_for_version(items, number):
-        return await jobs.wait_for_versions(items, [number] * len(items), timeout_seconds)
+        return await jobs.wait_for_versions(items, lambda _: number, timeout_seconds)
 
     async with HttpTransport(cluster.ca_file) as transport:
         operator = create_operator(cluster, transport)
         for reference in references:
             await jobs.create_jobs(operator, [reference], model)
             simulations = await jobs.create_simulations(cluster, [reference], has_stored_state)
-            async with jobs.run_languages(operator, [reference], simulations) as load_meter:
+            async with (
+                jobs.follow_jobs(operator, [reference]),
+                jobs.run_phones(simulations) as load_meter,
+            ):
                 await wait_for_version([reference], version)
             load_meters.append(load_meter)
         await jobs.create_jobs(operator, languages, model)
         simulations = await jobs.create_simulations(cluster, languages, has_stored_state)
-        async with jobs.run_languages(operator, languages, simulations) as load_meter:
+        async with (
+            jobs.follow_jobs(operator, languages),
+            jobs.run_phones(simulations, start_interval_seconds) as load_meter,
+        ):
             await wait_for_version(languages, 1)
             start = read_totals(meter, cluster, languages, simulations)
             is_timed = await wait_for_version(languages, version)
@@ -123,7 +140,7 @@ async def measure_portfolio(
         compare_rounds(references, languages, round_count)
         | loss
         | costs
-        | {"abandoned_count": sum(language.abandoned_count for language in languages)}
+        | {"abandoned_count": jobs.count_abandonments(languages)}
         | {f"{role}_memory_bytes": size for role, size in peak_sizes.items()}
         | max(load_meters, key=lambda item: item.peak_utilization).summarize_load()
     )
@@ -135,6 +152,10 @@ def run_benchmark(
     aggregator_count: Annotated[int, typer.Option(min=3, max=60)] = 12,
     selector_count: Annotated[int, typer.Option(min=3, max=30)] = 6,
     timeout_seconds: Annotated[float, typer.Option(min=1)] = 200,
+    start_interval_seconds: jobs.StartIntervalOption = 0,
+    has_references: Annotated[
+        bool, typer.Option("--references/--no-references", help="For `round_ratio`.")
+    ] = True,
     preset: Preset = "large",
     directory: Annotated[Path | None, typer.Option(help="Keeps the nodes' logs.")] = None,
     has_stored_state: StoredStateOption = True,
@@ -152,16 +173,20 @@ def run_benchmark(
     with tempfile.TemporaryDirectory(prefix="rookfl-benchmark-") as path:
         cluster = RegionalCluster(directory or Path(path), aggregator_count, selector_count)
         with cluster:
-            references = [create_language(f"alone-{size}", size, 0) for size in set(sizes)]
+            references = [
+                create_language(f"alone-{size}", size, 0) for size in set(sizes) if has_references
+            ]
             languages = [
                 create_language(f"language-{seed}", size, seed)
                 for seed, size in enumerate(sizes, 1)
             ]
             model = encode_tensors(create_model(preset, 1))
             arguments = cluster, references, languages, model, round_count, timeout_seconds
-            summary = asyncio.run(measure_portfolio(*arguments, has_stored_state))
+            summary = asyncio.run(
+                measure_portfolio(*arguments, has_stored_state, start_interval_seconds)
+            )
             print(json.dumps(summary), flush=True)
-            summary["verified"] = verify_languages(cluster.directory, references + languages)
+            summary |= verify_languages(cluster.directory, references + languages)
     report_summary(summary)
 
 

@@ -1,17 +1,23 @@
 """The portfolio on separate machines, against a deployed cluster.
 
-    python -m benchmarks.portfolio.hosts CLUSTER_DIRECTORY START_UNIX_TIME --host-index 0
+    python -m benchmarks.portfolio.hosts CLUSTER_DIRECTORY START_UNIX_TIME --loss-seconds 200
+    python -m benchmarks.portfolio.hosts CLUSTER_DIRECTORY START_UNIX_TIME \\
+        --host-index 0 --host-count 30
 
-Start it on every phone machine at least a minute before START_UNIX_TIME. Host 0 creates and follows
-the jobs, and its last line is JSON. The other hosts run for `--max-seconds`.
-Cut off a region `--loss-seconds` after the start; each round's line names its leader.
-For a job alone, use `--cohorts 1x6000` and another `--prefix`.
+The first command is the observer. It creates, follows, stops and verifies the jobs, and its last
+line is JSON. Start it once, at least a minute before START_UNIX_TIME. The second runs a machine's
+share of the phones. Both end their measurement `--max-seconds` after the start at the latest,
+whatever the cluster's state. The machines' clocks must agree.
+
+Cut off a region `--loss-seconds` after the start. Until then the observer prints the number of jobs
+per leader. For a job alone, use `--cohorts 1x6000` and another `--prefix`.
 
 If the network has the delay, set `groups = [{ round_trip_ms = { median = 0.001 } }]` in
 `--scenario`.
 """
 
 import asyncio
+import contextlib
 import json
 import time
 from pathlib import Path
@@ -28,62 +34,78 @@ from rookfl.simulator.model import Preset, create_model
 from rookfl.tensors import encode_tensors
 from testkit.clusters import create_operator
 
+_LEADER_REPORT_SECONDS = 10
+
 
 def run_host(
     cluster_directory: Path,
     start_unix_time: float,
-    host_index: Annotated[int, typer.Option(min=0)] = 0,
+    host_index: Annotated[int | None, typer.Option(min=0, help="Default: the observer.")] = None,
     host_count: Annotated[int, typer.Option(min=1)] = 1,
     cohorts: Annotated[str, typer.Option(help="COUNTxSIZE.")] = "3x6000,6x2000,15x600",
     prefix: str = "language",
     round_count: Annotated[int, typer.Option("--rounds", min=1, help="Timed, per job.")] = 4,
+    start_interval_seconds: jobs.StartIntervalOption = 0,
     loss_seconds: float | None = None,
-    timeout_seconds: Annotated[float, typer.Option(min=1)] = 120,
+    timeout_seconds: Annotated[float, typer.Option(min=1, help="For one version.")] = 120,
     max_seconds: float = 480,
+    verification_seconds: Annotated[float, typer.Option(help="Its timeout.")] = 300,
     preset: Preset = "large",
     has_stored_state: StoredStateOption = False,
     job_settings: JobOption = "",
     scenario_settings: ScenarioOption = "",
 ) -> None:
-    """Run this machine's share of every language's phones."""
+    """Observe the jobs, or with `--host-index` run a share of every language's phones."""
     cluster = ClusterDirectory(cluster_directory)
     languages = [
         jobs.create_language(f"{prefix}-{seed}", size, seed, job_settings, scenario_settings)
         for seed, size in enumerate(jobs.parse_cohorts(cohorts), 1)
     ]
 
-    async def measure_rounds():
-        if loss_seconds is None:
-            versions = [jobs.WARMUP_COUNT + round_count] * len(languages)
-            await jobs.wait_for_versions(languages, versions, timeout_seconds)
-            summary = {}
-        else:
-            await asyncio.sleep(start_unix_time + loss_seconds - time.time())
-            summary = {"versions_at_loss": [len(item.publication_times) for item in languages]}
-            summary |= await jobs.measure_recovery(languages, round_count, timeout_seconds)
-        return summary | {
-            "round_seconds": {
-                item.job_id: item.get_mean_seconds(round_count) for item in languages
-            },
-            "abandoned_count": sum(item.abandoned_count for item in languages),
-        }
+    def get_remaining_seconds(seconds_after_start):
+        return start_unix_time + seconds_after_start - time.time()
 
     async def run_phones():
-        followed = [] if host_index else languages
+        await asyncio.sleep(get_remaining_seconds(0))
+        share = has_stored_state, host_index, host_count
+        simulations = await jobs.create_simulations(cluster, languages, *share)
+        async with jobs.run_phones(simulations, start_interval_seconds) as meter:
+            await asyncio.sleep(get_remaining_seconds(max_seconds))
+        return meter.summarize_load()
+
+    async def wait_for_rounds():
+        if loss_seconds is None:
+            await asyncio.sleep(get_remaining_seconds(start_interval_seconds * len(languages)))
+            version = jobs.WARMUP_COUNT + round_count
+            await jobs.wait_for_versions(languages, lambda _: version, timeout_seconds)
+            return
+        while (seconds := get_remaining_seconds(loss_seconds)) > 0:
+            row = {"seconds_until_loss": round(seconds), "leaders": jobs.count_leaders(languages)}
+            print(json.dumps(row), flush=True)
+            await asyncio.sleep(min(seconds, _LEADER_REPORT_SECONDS))
+        await jobs.wait_for_recovery(languages, start_unix_time + loss_seconds, timeout_seconds)
+
+    async def observe_jobs():
         async with HttpTransport(cluster.ca_file) as transport:
             operator = create_operator(cluster, transport)
-            await jobs.create_jobs(operator, followed, encode_tensors(create_model(preset, 1)))
-            await asyncio.sleep(start_unix_time - time.time())
-            share = has_stored_state, host_index, host_count
-            simulations = await jobs.create_simulations(cluster, languages, *share)
-            async with jobs.run_languages(operator, followed, simulations) as meter:
-                summary = await (measure_rounds() if followed else asyncio.sleep(max_seconds, {}))
-        return summary | meter.summarize_load()
+            await jobs.create_jobs(operator, languages, encode_tensors(create_model(preset, 1)))
+            async with jobs.follow_jobs(operator, languages):
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(wait_for_rounds(), get_remaining_seconds(max_seconds))
 
-    summary = asyncio.run(run_phones())
+    if host_index is not None:
+        print(json.dumps(asyncio.run(run_phones())))
+        return
+    asyncio.run(observe_jobs())
+    summary = {
+        "version_counts": {item.job_id: len(item.publication_times) for item in languages},
+        "round_seconds": {item.job_id: item.get_mean_seconds(round_count) for item in languages},
+        "abandoned_count": jobs.count_abandonments(languages),
+    }
+    if loss_seconds is not None:
+        summary |= jobs.summarize_loss(languages, start_unix_time + loss_seconds, round_count)
     print(json.dumps(summary), flush=True)
-    if not host_index:
-        report_summary(summary | {"verified": verify_languages(cluster_directory, languages)})
+    report_summary(summary | verify_languages(cluster_directory, languages, verification_seconds))
 
 
 if __name__ == "__main__":

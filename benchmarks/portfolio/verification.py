@@ -1,9 +1,8 @@
 """Derives every version of every job again, on all cores."""
 
 import asyncio
-import functools
 import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
+import time
 
 from threadpoolctl import threadpool_limits
 
@@ -12,20 +11,40 @@ from rookfl.cluster.directory import ClusterDirectory
 from testkit.clusters import CORES, create_operator, verify_history
 
 
-def verify_languages(directory, languages):
-    context = multiprocessing.get_context("forkserver")
-    with ProcessPoolExecutor(min(len(CORES), len(languages)), context) as executor:
-        job_ids = [language.job_id for language in languages]
-        return all(executor.map(functools.partial(_verify_job, directory), job_ids))
+def verify_languages(directory, languages, timeout_seconds=900):
+    """`unverified_jobs` has the reason for each job that failed or exceeded `timeout_seconds`."""
+    deadline, version_count, reasons = time.monotonic() + timeout_seconds, 0, {}
+    with multiprocessing.get_context("forkserver").Pool(min(len(CORES), len(languages))) as pool:
+        results = {
+            x.job_id: pool.apply_async(_verify_job, (directory, x.job_id)) for x in languages
+        }
+        for job_id, result in results.items():
+            try:
+                version_count += result.get(max(0, deadline - time.monotonic()))
+            except (multiprocessing.TimeoutError, RuntimeError) as error:
+                reasons[job_id] = str(error) or f"no result within {timeout_seconds} s"
+    return {
+        "unverified_jobs": reasons,
+        "verified_version_count": version_count,
+        "verified": not reasons,
+    }
 
 
 def _verify_job(directory, job_id):
+    """Return the number of versions."""
+
     async def verify_versions():
         cluster = ClusterDirectory(directory)
         async with HttpTransport(cluster.ca_file) as transport:
             operator = create_operator(cluster, transport)
-            job = await operator.get_job(job_id)
-            return await verify_history(operator, job_id, job.latest.version)
+            version = (await operator.get_job(job_id)).latest.version
+            if not await verify_history(operator, job_id, version):
+                raise ValueError(f"one of the versions 1 to {version} was not derived again")
+            return version
 
     threadpool_limits(1)
-    return asyncio.run(verify_versions())
+    try:
+        return asyncio.run(verify_versions())
+    except Exception as error:
+        # The client's errors cannot be unpickled, which would stop the pool's results.
+        raise RuntimeError(repr(error)) from None
