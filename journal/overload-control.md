@@ -9,12 +9,14 @@ Each reaction assumes that another node is better off.
 ## One signal
 
 A node is *congested* if three of its heartbeats in 60 s came more than half a node timeout after the previous one, while its host moved at least 8 MB/s.
+It stays so for 60 s, and for 2 minutes one late heartbeat renews that.
 The cluster is *overloaded* while more than half of the aggregators' hosts have a congested node.
 
 | While it is overloaded | Cost |
 |---|---|
-| An aggregator or selector is dead after four node timeouts, unless its whole failure domain is silent. | The crash of one process or machine takes 8 s to detect instead of 2. A lost site or coordinator still takes 2 s. |
-| Their late heartbeats are no outages for `flapping`. Restarts still are. | |
+| An aggregator or selector is dead after four node timeouts, unless a whole failure domain of several hosts is silent. | The crash of one process or machine takes 8 s to detect instead of 2. A lost site or coordinator still takes 2 s. |
+| An aggregator gives up a shard after 16 s of failed checkpoints instead of 4. | A partition between aggregators delays receipts for that long. |
+| Late heartbeats of aggregators and selectors are no outages for `flapping`. Restarts still are. | |
 | They start no link test, unless their host is impaired already. | A link that fails meanwhile is found after the overload, or by the timeout. |
 | A node calls itself `unreachable` only if no aggregator is set aside. | A second such node keeps its shards. |
 | A job invites one cohort ahead instead of up to three. | A round takes at least as long as a prefetch. |

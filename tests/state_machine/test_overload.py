@@ -7,8 +7,8 @@ from unittest import mock
 import pytest
 
 from rookfl.core.placement import impairment
-from rookfl.core.placement.overload import OVERLOAD_TIMEOUT_FACTOR
-from rookfl.core.placement.traffic import MIN_LINK_RATE
+from rookfl.core.placement.overload import OVERLOAD_TIMEOUT_FACTOR, CongestionDetector
+from rookfl.core.placement.traffic import MIN_LINK_RATE, Rates
 from rookfl.core.records.health import SLOW, NodeHealth
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import Node, get_node_name
@@ -17,17 +17,19 @@ from rookfl.system.host_counters import InterfaceCounter
 from tests.state_machine import environment as environment_module
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS, Connection
 from tests.state_machine.invited_fleet import PIPELINED_CONFIG, run_fleet
+from tests.state_machine.round_steps import open_round, upload_updates, wait_until
 from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.test_large_cluster import list_dead_names
 
-# Each machine has two aggregators, and is a failure domain.
+# Each machine has two aggregators. The last two machines share a failure domain.
 MACHINES = {f"aggregator-{index}": f"machine-{index // 2}" for index in range(6)}
+DOMAINS = MACHINES | dict.fromkeys(list(MACHINES)[2:], "site")
 
 
 @pytest.fixture(autouse=True)
 def place_aggregators(monkeypatch):
     monkeypatch.setattr(Node, "host", property(lambda node: MACHINES.get(node.name, node.name)))
-    monkeypatch.setattr(environment_module, "FAILURE_DOMAINS", MACHINES)
+    monkeypatch.setattr(environment_module, "FAILURE_DOMAINS", DOMAINS)
 
 
 def run_machines(check_cluster):
@@ -103,17 +105,19 @@ def test_late_heartbeats_on_most_busy_links_cause_no_death_and_no_flapping(
 @pytest.mark.parametrize(
     ("names", "timeout_factor"),
     [
-        (["aggregator-0", "aggregator-1"], 1),
+        (list(MACHINES)[2:], 1),
         (["coordinator-2"], 1),
-        (["aggregator-0"], OVERLOAD_TIMEOUT_FACTOR),
+        (["aggregator-0", "aggregator-1"], OVERLOAD_TIMEOUT_FACTOR),
+        (["aggregator-4", "aggregator-5"], OVERLOAD_TIMEOUT_FACTOR),
     ],
 )
-def test_overload_delays_only_the_death_of_a_node_whose_domain_is_live(
+def test_overload_delays_the_death_of_a_machine_but_not_of_a_site_or_coordinator(
     names, timeout_factor, aggregator_count
 ):
     async def check_cluster(environment):
         await report_congestion(environment.get_hosts("aggregator"))
-        observers = environment.hosts["coordinator-0"], environment.hosts["aggregator-5"]
+        survivor = next(h for h in environment.get_hosts("aggregator") if h.name not in names)
+        observers = environment.hosts["coordinator-0"], survivor
         assert all(host.view.snapshot.is_overloaded for host in observers)
         for name in names:
             environment.hosts[name].process.kill()
@@ -123,6 +127,43 @@ def test_overload_delays_only_the_death_of_a_node_whose_domain_is_live(
         assert [list_dead_names(host) for host in observers] == [set(names)] * 2
 
     run_scenario(check_cluster, aggregator_count=aggregator_count)
+
+
+@pytest.mark.parametrize(
+    ("late_times", "is_congested"),
+    [
+        ([0, 1], False),
+        ([0, 1, 2], True),
+        ([0, 40, 80], False),
+        ([0, 1, 2, 100], True),
+        ([0, 1, 2, 200], False),
+    ],
+)
+def test_congestion_needs_three_late_heartbeats_or_a_relapse(late_times, is_congested):
+    detector = CongestionDetector(NODE_TIMEOUT_SECONDS)
+    for time in late_times:
+        detector.observe_heartbeat(NODE_TIMEOUT_SECONDS, Rates(MIN_LINK_RATE), time)
+    assert detector.is_congested(late_times[-1] + 59) == is_congested
+    assert not detector.is_congested(late_times[-1] + 61)
+
+
+@pytest.mark.parametrize("is_overloaded", [False, True])
+def test_overload_delays_giving_up_a_shard_whose_checkpoints_fail(is_overloaded):
+    async def check_cluster(environment):
+        hosts = environment.get_hosts("aggregator")
+        await report_congestion(hosts if is_overloaded else [])
+        devices = await open_round(environment)
+        owner = environment.hosts[devices[0][1].update_url.partition("/")[0]]
+        environment.blocked_links |= {(owner.name, name) for name in environment.hosts}
+        task = asyncio.create_task(upload_updates(environment, devices[:1]))
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
+        await wait_until(lambda: owner.view.status.job_failures)
+        task.cancel()
+        min_seconds = 2 * OVERLOAD_TIMEOUT_FACTOR * NODE_TIMEOUT_SECONDS
+        assert (get_time() - started_at > min_seconds) == is_overloaded
+
+    run_scenario(check_cluster)
 
 
 def test_overload_revives_no_dead_node():
@@ -172,13 +213,13 @@ def test_overload_sets_aside_one_unreachable_aggregator_at_a_time(is_overloaded,
     async def check_cluster(environment):
         hosts = environment.get_hosts("aggregator")
         await report_congestion(hosts if is_overloaded else [])
-        for owner, _ in itertools.product(hosts[:3], range(10)):
+        for owner, _ in itertools.product(hosts[2:5], range(10)):
             hosts[-1].service.updates._reachability.record_redirect(
                 owner.view.node.instance, "device"
             )
             await asyncio.sleep(1)
         names = sorted(map(get_node_name, hosts[-1].view.snapshot.set_aside_instances))
-        assert names == [host.name for host in hosts[:expected_count]]
+        assert names == [host.name for host in hosts[2:][:expected_count]]
 
     run_machines(check_cluster)
 

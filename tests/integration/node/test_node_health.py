@@ -54,6 +54,7 @@ async def test_set_aside_node_appears_in_the_cli_the_metrics_and_the_dashboard(
     rows = {row[0]: (row[2], row[-1]) for row in map(str.split, table.splitlines())}
     assert (rows["impaired"], rows["aggregator-0"]) == (("lossy", "0.00"), ("ready", "1.00"))
     assert sum_samples(samples, "rookfl_cluster_node_impaired", node="impaired", cause="lossy") == 1
+    assert [s.value for s in samples if s.name == "rookfl_cluster_overloaded"] == [0]
     weights = {s.labels["node"]: s.value for s in samples if s.name == "rookfl_cluster_node_weight"}
     assert weights == {"aggregator-0": 1, "aggregator-1": 1, "impaired": 0}
     assert "impaired is lossy" in page.body.decode() and "is set aside" in page.body.decode()

@@ -8,6 +8,7 @@ from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.aggregator.shards.shard import Shard
 from rookfl.auth.tickets import Ticket
+from rookfl.core.placement.overload import OVERLOAD_TIMEOUT_FACTOR
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.blocking import format_reason
 from rookfl.core.rounds.jobs import ShardHead
@@ -191,9 +192,10 @@ class ShardManager:
     def _update_readiness(self, snapshot: Snapshot) -> None:
         """The heartbeat alone would keep this node the owner of shards that it cannot commit."""
         now, timeout_seconds = self._loop.time(), self._view.timeout_seconds
+        factor = _MAX_FAILURE_FACTOR * (OVERLOAD_TIMEOUT_FACTOR if snapshot.is_overloaded else 1)
         for shard, _ in self._shards.values():
             failing_since = shard.failing_since
-            if failing_since and now - failing_since > _MAX_FAILURE_FACTOR * timeout_seconds:
+            if failing_since and now - failing_since > factor * timeout_seconds:
                 logger.warning(
                     "giving up shard %s: %s", format_head_key(shard.head), shard.last_error
                 )

@@ -102,6 +102,11 @@ class CoordinatorCollector(Collector):
                 ["node", "cause"],
             )
             yield create_metric(
+                "cluster_overloaded",
+                "1 while the heartbeats of most aggregator hosts are late, and jobs are throttled.",
+                snapshot.is_overloaded,
+            )
+            yield create_metric(
                 "cluster_artifact_store_failing",
                 "Present while an aggregator finds its artifact store down, slow or wrong.",
                 dict.fromkeys(snapshot.get_store_problems(), 1),

@@ -6,6 +6,7 @@ whose `Membership` says who is dead and whether anything important has changed.
 
 import math
 import zlib
+from collections import defaultdict
 from collections.abc import Collection
 
 import msgspec
@@ -24,18 +25,19 @@ def select_live_nodes(
 ) -> dict[str, Node]:
     """Return the live ones of `nodes`, by instance.
 
-    An overload extends the timeout of a node only while its failure domain still sends heartbeats,
-    so the loss of a site is detected as fast as without one.
+    An overload extends the timeout, because congestion can silence all nodes of a host. A silent
+    failure domain of several hosts is a lost site, and gets no extension.
     """
     instances = detector.get_live_instances()
     if previous.is_overloaded:
-        domains = {node.failure_domain for node in nodes if node.instance in instances}
-        instances |= {
-            instance
-            for instance in detector.get_live_instances(OVERLOAD_TIMEOUT_FACTOR)
-            if (node := previous.live_check_in_nodes.get(instance))
-            and node.failure_domain in domains
-        }
+        # By failure domain and instance: the node's host.
+        domains = defaultdict[str, dict[str, str]](dict)
+        for instance, node in previous.live_check_in_nodes.items():
+            domains[node.failure_domain][instance] = node.host
+        recent_instances = detector.get_live_instances(OVERLOAD_TIMEOUT_FACTOR)
+        for hosts in domains.values():
+            if len(set(hosts.values())) == 1 or not instances.isdisjoint(hosts):
+                instances |= recent_instances.intersection(hosts)
     return {node.instance: node for node in nodes if node.instance in instances}
 
 
