@@ -172,3 +172,10 @@ The last tenth of the phones had slower links (21 against 32 Mbit/s), but only 0
 | 2.1 | 3,000 phones have uploaded at 3.8 s, and the leader sees them committed at 5.9 s. | A close on received counts, which needs rounds that can reopen when a region is lost |
 | 1.7 | The close to the opening takes 2.6 s against 0.9. A checkpoint takes 0.6 s to another region, and up to 2.4 s; the sum takes 1.2 s. | Fewer than 12 dense sums of 10 MB across regions, such as one per machine or region |
 | 0.9 | A download waits that long at each opening, while a machine has only two aggregator loops. | More loops per job or a CDN, without more checkpoints |
+
+## The fifth question
+
+The third run never reached the loss of a region, and its nine machines lacked both cores and tunnel capacity. The [reactions to overload](overload-control.md) have changed since.
+The portfolio needs about 45 cores at a third of its size, so one machine cannot tell: **do 24 full-size jobs publish, what does a region's loss cost them, and what is the main job's time to target beside the others?**
+One tunnel carries about 300 MB/s and a round of all jobs has 55 GB, so the smallest cluster for rounds near 10 s has 18 aggregator machines. They get 6 cores, and the selectors get nine machines of 4.
+That is twice the target's 72 cores. The main job trains on 14 machines as before, and 22 of 4 cores simulate the other jobs' phones.
