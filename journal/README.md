@@ -114,6 +114,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [bounded-state](bounded-state.md): Bounded state
 - [control-plane](control-plane.md): A watch, concurrent commits, and a leader per job
 - [poll-channels](poll-channels.md): Cancelled requests, and one WebSocket for all polls
+- [etcd-requests](etcd-requests.md): A slow etcd must not get more requests
 - [many-jobs-at-once](many-jobs-at-once.md): Twenty-four jobs on one machine
 - [job-records](job-records.md): A job's round, release and quality records
 - [job-isolation](job-isolation.md): Isolating jobs

@@ -79,7 +79,7 @@ class RoundCache:
             self._staged_plans[job_id] = content
 
     async def _fetch_cohort(self, job_id: str, round_id: int) -> Members:
-        cohort = await read_cohort(self._view.store, job_id, self._get_live_round(job_id, round_id))
+        cohort = await read_cohort(self._view, job_id, self._get_live_round(job_id, round_id))
         self._get_live_round(job_id, round_id)
         members = self._cohorts[job_id, round_id] = cohort.decode_members()
         return members
@@ -91,7 +91,7 @@ class RoundCache:
         )
         if (round_id, compute_digest(content)) in ((h.round_id, h.plan_digest) for h in heads):
             return decode_record(content, PlannedRound)
-        planned = await read_planned_round(self._view.store, job_id, round_id)
+        planned = await read_planned_round(self._view, job_id, round_id)
         self._get_live_round(job_id, round_id)
         return planned
 

@@ -145,6 +145,29 @@ async def test_cancelled_etcd_request_keeps_its_connection():
     assert len(set(connections)) == 1
 
 
+async def test_etcd_request_keeps_its_connection_after_its_timeout():
+    connections, may_reply = [], asyncio.Event()
+
+    async def send_reply(http_request):
+        connections.append(http_request.transport)
+        await may_reply.wait()
+        return web.Response(status=503)
+
+    application = web.Application()
+    application.router.add_post("/{path:.*}", send_reply)
+    async with (
+        test_utils.TestServer(application) as server,
+        aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=1)) as session,
+    ):
+        store = EtcdStore(session, [str(server.make_url(""))], "test/", 2)
+        with pytest.raises(UnavailableError, match="no answer in 2 s"):
+            await store.read_known_value("key", "digest")
+        may_reply.set()
+        with pytest.raises(UnavailableError):
+            await store.read_known_value("key", "digest")
+    assert connections == [connections[0]] * 2
+
+
 @pytest.mark.timeout(60)
 async def test_every_request_without_a_body_ends():
     for _ in range(3):

@@ -140,7 +140,7 @@ class ActivityMonitor:
                 key = job_id, heads[0].round_id
                 if key in self.store.attempts and not self.store.attempts[key].strata:
                     with contextlib.suppress(UnavailableError):
-                        plan = await read_plan(view.store, *key)
+                        plan = await read_plan(view, *key)
                         strata = {
                             name: StratumCounts(stratum.invited_count, stratum.correction_weight)
                             for name, stratum in plan.strata.items()

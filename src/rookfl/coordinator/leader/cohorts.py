@@ -166,7 +166,7 @@ class CohortTracker:
 
     async def load_cohort(self, round_: Round) -> TrackedCohort:
         if round_.round_id not in self._cohorts:
-            cohort = await read_cohort(self._view.store, self._job_id, round_)
+            cohort = await read_cohort(self._view, self._job_id, round_)
             self._cohorts.setdefault(round_.round_id, TrackedCohort(cohort))
         return self._cohorts[round_.round_id]
 

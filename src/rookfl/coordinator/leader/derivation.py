@@ -306,7 +306,7 @@ class VersionDeriver:
         digests = [digest for digest in parent.digests if digest != parent.sum_digest]
         blobs, planned = await asyncio.gather(
             self._replicator.read_blobs(job.job_id, parent, digests),
-            read_planned_round(self._view.store, job.job_id, round_id),
+            read_planned_round(self._view, job.job_id, round_id),
         )
 
         def decode_inputs() -> _Inputs:

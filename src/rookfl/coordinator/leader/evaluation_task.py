@@ -72,8 +72,8 @@ class EvaluationTask(Task):
     async def finalize_round(
         self, snapshot: Snapshot, job: Job, active: Round, heads: list[ShardHead]
     ) -> None:
-        cohort = await read_cohort(self._view.store, job.job_id, active)
-        planned = await read_planned_round(self._view.store, job.job_id, active.round_id)
+        cohort = await read_cohort(self._view, job.job_id, active)
+        planned = await read_planned_round(self._view, job.job_id, active.round_id)
         evaluation = job.pending_evaluations[0]
         if descriptor := derive_score_descriptor(job, active.round_id, planned, evaluation):
             accumulator, bodies = await self._read_masked_sum(planned, descriptor, heads)

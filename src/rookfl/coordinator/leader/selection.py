@@ -32,6 +32,7 @@ from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import compute_digest
 
 _MIN_ELIGIBLE_FRACTION = 0.1
 # From the end of a retry window until the device is a candidate.
@@ -130,6 +131,9 @@ class CohortSelector:
     async def invite_cohort(
         self, snapshot: Snapshot, job: Job, selecting: Round, cohort: Cohort
     ) -> None:
+        digest = compute_digest(records.encode_record(cohort))
+        selecting = structs.replace(selecting, cohort_digest=digest)
+
         def add_invitation(current: Job) -> Job | None:
             if not pipeline.is_same_selection(job, current):
                 return None

@@ -173,7 +173,7 @@ class MaskedSum(SumProtocol):
         self._next_check_at = self._view.clock.get_time() + self._view.timeout_seconds
 
     async def _fetch_plan(self, round_id: int) -> PlannedRound:
-        return await read_planned_round(self._view.store, self._job_id, round_id)
+        return await read_planned_round(self._view, self._job_id, round_id)
 
 
 def format_attempt_loss(error: AttemptLostError) -> str:

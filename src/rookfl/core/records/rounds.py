@@ -61,6 +61,8 @@ class Round(ExtensibleRecord, frozen=True):
     wait_reason: str | None = None
     # When the cohort was stored. None if the transaction that opened the round stored it.
     invited_at: float | None = None
+    # Of the stored cohort, until the round ends. With it, one etcd member can serve the cohort.
+    cohort_digest: str | UnsetType = UNSET
     # The fields below are set when the round opens, and those of the cohort at its invitation.
     base_version: int = 0
     opened_at: float = 0.0
@@ -115,6 +117,8 @@ def advance_round(round_: Round, phase: Phase, now: float, **changes: object) ->
         raise IllegalTransitionError(
             f"round {round_.round_id} cannot go from {round_.phase} to {phase}"
         )
+    if not NEXT_PHASES[phase]:
+        changes["cohort_digest"] = UNSET
     return structs.replace(round_, phase=phase, phase_started_at=now, **changes)
 
 

@@ -6,6 +6,7 @@ import logging
 import math
 from base64 import b64encode
 from collections.abc import AsyncGenerator, Collection, Sequence
+from functools import partial
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -14,6 +15,7 @@ from msgspec import Struct
 
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.etcd.confirmation import FutureRevisionError, ReplyConfirmer
+from rookfl.storage.etcd.member_choice import MIN_GAIN_SECONDS, choose_member
 from rookfl.storage.etcd.transactions import (
     Entry,
     KeyRange,
@@ -26,13 +28,14 @@ from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.records import MAX_TRANSACTION_SIZE
 from rookfl.system.notifications import wait_for_event
 from rookfl.system.tasks import run_to_completion
+from rookfl.tensors import compute_digest
 
 _ATTEMPT_COUNT = 6
 # A transaction is hedged no earlier than this multiple of the recent ones' duration.
 _HEDGE_FACTOR = 3
+# In multiples of the timeout.
+_REQUEST_LIFETIME_FACTOR = 5
 _SMOOTHING_WEIGHT = 0.125
-_PROBE_COUNT = 3
-_MIN_GAIN_SECONDS = 0.02
 _MAX_PROBE_INTERVAL_SECONDS = 60.0
 _ABSENT_KEY = "absent"
 # Values that a member has stored for longer are confirmed. It exceeds a heartbeat's interval, two
@@ -200,8 +203,7 @@ class EtcdStore(MetadataStore):
         """Return the index of the member that answered, and its response."""
         body = self._encode_transaction(transaction)
         attempt_count = max(_ATTEMPT_COUNT, len(self._endpoints))
-        indices = [(self._preferred_index + i) % len(self._endpoints) for i in range(attempt_count)]
-        loop = asyncio.get_running_loop()
+        indices, loop = self._list_indices(attempt_count), asyncio.get_running_loop()
 
         async def post_transaction(index: int) -> tuple[int, bytes]:
             started_at = loop.time()
@@ -210,10 +212,11 @@ class EtcdStore(MetadataStore):
             self._mean_transaction_seconds += _SMOOTHING_WEIGHT * error_seconds
             return reply
 
-        # A second copy of a write fails its comparison, which every node must then confirm.
-        hedge_seconds = min(
-            _HEDGE_FACTOR * self._mean_transaction_seconds, self._timeout_seconds / 3
-        )
+        # A second copy of a commit fails its comparison, which every node must then confirm.
+        # Heartbeats and reads are hedged even if etcd is always slow, and find another member.
+        hedge_seconds = _HEDGE_FACTOR * self._mean_transaction_seconds
+        if transaction.expected.keys().isdisjoint(transaction.puts):
+            hedge_seconds = min(hedge_seconds, self._timeout_seconds / 3)
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 # A member silently drops a proposal that it forwarded to a dead Raft leader.
@@ -276,63 +279,86 @@ class EtcdStore(MetadataStore):
 
     async def choose_endpoints(self) -> None:
         """Keep preferring a fast member. A follower at another site adds a round trip."""
-        loop, body = asyncio.get_running_loop(), self._encode_transaction(Transaction(_ABSENT_KEY))
-
-        async def measure_latency(index: int) -> float:
-            latency_seconds = math.inf
-            if (
-                urlsplit(self._endpoints[index % len(self._endpoints)]).hostname
-                in self._avoided_hosts
-            ):
-                return latency_seconds
-            with contextlib.suppress(UnavailableError, TimeoutError):
-                async with asyncio.timeout(self._timeout_seconds):
-                    for _ in range(_PROBE_COUNT):
-                        started_at = loop.time()
-                        await self._post_request(index, "txn", body)
-                        latency_seconds = min(latency_seconds, loop.time() - started_at)
-                        if latency_seconds < _MIN_GAIN_SECONDS / 2:
-                            break
-            return latency_seconds
-
         interval_seconds = self._timeout_seconds
         while len(self._endpoints) > 1:
             await wait_for_event(self._choice_requested, interval_seconds)
             if self._choice_requested.is_set():
                 self._choice_requested.clear()
                 interval_seconds = self._timeout_seconds / 2
-            if await measure_latency(self._preferred_index) > _MIN_GAIN_SECONDS:
-                indices = range(len(self._endpoints))
-                latencies = await asyncio.gather(*map(measure_latency, indices))
-                # A change of member costs one scan of the state.
-                gain_seconds = latencies[self._preferred_index % len(latencies)] - min(latencies)
-                if gain_seconds > _MIN_GAIN_SECONDS:
-                    self._preferred_index = latencies.index(min(latencies))
+            count = len(self._endpoints)
+            index = self._preferred_index % count
+            if self._mean_transaction_seconds > MIN_GAIN_SECONDS or self._is_avoided(index):
+                chosen_index = await choose_member(self._measure_latency, index, count)
+                if chosen_index != index:
+                    self._preferred_index = chosen_index
             interval_seconds = min(2 * interval_seconds, _MAX_PROBE_INTERVAL_SECONDS)
+
+    def _is_avoided(self, index: int) -> bool:
+        endpoint = self._endpoints[index % len(self._endpoints)]
+        return urlsplit(endpoint).hostname in self._avoided_hosts
+
+    async def _measure_latency(self, index: int) -> float:
+        """Return the seconds of a transaction, or infinity."""
+        if not self._is_avoided(index):
+            with contextlib.suppress(UnavailableError):
+                # This opens the connection, without a Raft entry.
+                await self._read_local_value(index, _ABSENT_KEY)
+                body = self._encode_transaction(Transaction(_ABSENT_KEY))
+                started_at = asyncio.get_running_loop().time()
+                await self._post_request(index, "txn", body)
+                return asyncio.get_running_loop().time() - started_at
+        return math.inf
+
+    async def read_known_value(self, key: str, digest: str) -> bytes | None:
+        """The digest replaces the Raft entry and the confirmations, so one member suffices."""
+        [content, *_] = await call_hedged(
+            partial(self._read_local_value, key=key),
+            self._list_indices(len(self._endpoints)),
+            hedge_seconds=self._timeout_seconds / 3,
+        )
+        return content if compute_digest(content) == digest else await self.read_value(key)
+
+    def _list_indices(self, count: int) -> list[int]:
+        """Return the members for `count` attempts, starting with the preferred one."""
+        return [(self._preferred_index + offset) % len(self._endpoints) for offset in range(count)]
+
+    async def _read_local_value(self, index: int, key: str) -> bytes:
+        """Return the member's own copy, which may be stale or damaged, or no bytes."""
+        body = msgspec.json.encode({"key": self._encode_key(key), "serializable": True})
+        _, content = await self._post_request(index, "range", body)
+        return b"".join(
+            item.value for item in msgspec.json.decode(content, type=_RangeResponse).kvs
+        )
 
     async def _read_page(self, index: int, key_range: KeyRange, revision: str) -> _RangeResponse:
         """Continue a transaction's read. The values at its revision cannot be stale or change."""
         # It is not a transaction: a compacted revision inside one makes the members diverge.
         request = self._encode_read(key_range, 1) | {"revision": revision, "serializable": True}
-        try:
-            async with asyncio.timeout(self._timeout_seconds):
-                _, content = await self._post_request(index, "range", msgspec.json.encode(request))
-        except TimeoutError:
-            raise UnavailableError(f"etcd sent no page in {self._timeout_seconds} s") from None
+        _, content = await self._post_request(index, "range", msgspec.json.encode(request))
         return msgspec.json.decode(content, type=_RangeResponse)
 
     async def _post_request(self, index: int, method: str, body: bytes) -> tuple[int, bytes]:
-        """A cancellation would close the connection, and a new one is too slow to win a hedge."""
-        return await run_to_completion(self._send_request(index, method, body))
+        """The request outlives a cancellation or a timeout, which would close its connection.
+
+        A new connection is too slow to win a hedge, and its handshake costs a busy member more
+        than the request does (journal/etcd-requests.md).
+        """
+        try:
+            async with asyncio.timeout(self._timeout_seconds):
+                return await run_to_completion(self._send_request(index, method, body))
+        except TimeoutError:
+            raise UnavailableError(f"etcd gave no answer in {self._timeout_seconds} s") from None
 
     async def _send_request(self, index: int, method: str, body: bytes) -> tuple[int, bytes]:
         # The list may have been reloaded since `index` was chosen.
         endpoint = self._endpoints[index % len(self._endpoints)]
+        # A later connection would send a write long after its caller has given up.
+        timeout = aiohttp.ClientTimeout(
+            total=_REQUEST_LIFETIME_FACTOR * self._timeout_seconds, connect=self._timeout_seconds
+        )
+        url = f"{endpoint}/v3/kv/{method}"
         try:
-            async with (
-                asyncio.timeout(self._timeout_seconds),
-                self._session.post(f"{endpoint}/v3/kv/{method}", data=body) as response,
-            ):
+            async with self._session.post(url, data=body, timeout=timeout) as response:
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"etcd at {endpoint}: {error}") from error

@@ -113,6 +113,10 @@ class MetadataStore(abc.ABC):
     async def read_value(self, key: str) -> bytes | None:
         return (await self.transact(Transaction(key))).get(key)
 
+    async def read_known_value(self, key: str, digest: str) -> bytes | None:
+        """Like `read_value`, but it may return a value with SHA-256 `digest` after its deletion."""
+        return await self.read_value(key)
+
 
 def get_prefix_end(prefix: str) -> str:
     return prefix[:-1] + chr(ord(prefix[-1]) + 1)
