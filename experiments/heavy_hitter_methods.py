@@ -3,7 +3,7 @@
     python -m experiments.heavy_hitter_methods
 
 The phones, text and dropout are those of `benchmarks.word_discovery`. The sums are computed in
-bulk, without rounding, and the weights use the true completion rates.
+bulk, without rounding, and the weights use each stratum's true completion rate.
 """
 
 import math
@@ -47,6 +47,8 @@ class Fleet:
         self.phone_indices = np.repeat(np.arange(len(held)), list(map(len, held)))
         self.word_indices = np.array([self.indices[word] for words in held for word in words])
         self.rates = np.array([1 - (p.dropout_probability if is_skewed else 0.4) for p in phones])
+        strata = np.unique([f"{p.locale}/{p.link_class}" for p in phones], return_inverse=True)[1]
+        self.stratum_rates = (np.bincount(strata, self.rates) / np.bincount(strata))[strata]
         shares = np.bincount(self.word_indices) / len(phones)
         self.shares = {self.words[index]: shares[index] for index in np.argsort(-shares)}
 
@@ -70,7 +72,7 @@ def run_spelling(fleet, generator):
     buckets = np.array([answers.compute_bucket(state.seed, word) for word in encoded])
     for has_answered in fleet.draw_rounds(len(QUERY.stages), generator):
         total = generator.normal(0, NOISE_DEVIATION, answers.STAGE_SIZES[state.stage][0])
-        weights = np.minimum(1, fleet.rates.mean() / MAX_RELATIVE_WEIGHT / fleet.rates)
+        weights = np.minimum(1, fleet.rates.mean() / MAX_RELATIVE_WEIGHT / fleet.stratum_rates)
         if state.stage == "locate":
             np.add.at(total, buckets, fleet.sum_amplitudes(has_answered, np.ones(len(buckets))))
         elif state.stage == "spell":

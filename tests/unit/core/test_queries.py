@@ -135,6 +135,19 @@ def test_common_words_are_found_and_rare_ones_are_never_decoded(seed):
     assert not any("secret" in word for state in states for word in state.words)
 
 
+@pytest.mark.parametrize(("wrong_count", "min_recall"), [(50, 0.9), (3000, 0.45)])
+def test_count_threshold_follows_the_share_of_wrong_spellings(wrong_count, min_recall):
+    generator, true_count = np.random.default_rng(0), 1000
+    words = [str(index) for index in range(true_count + wrong_count)]
+    state = QueryState(HEAVY_HITTERS, "query", 0, round_index=4, words=words)
+    for _ in range(10):
+        # A fixed threshold of 3 would report half of the true words.
+        counts = generator.normal(3.0 * (np.arange(len(words)) < true_count))
+        rows = advance_state(state, {}, RoundSum(counts, 1.0, [1.0] * 1000))[0].result.rows
+        found_count = sum(int(row.label) < true_count for row in rows)
+        assert found_count >= max(min_recall * true_count, 0.95 * len(rows))
+
+
 @pytest.mark.parametrize(("query", "expected"), [(HISTOGRAM, 0.3 * 0.5), (MEAN, 5.0)])
 def test_error_bounds_cover_the_true_value(query, expected):
     generator, state = np.random.default_rng(0), QueryState(query, "query", 0, round_index=1)

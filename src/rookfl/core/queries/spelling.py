@@ -22,11 +22,11 @@ Values = NDArray[np.float64]
 
 # Each pass subtracts the words that earlier ones have found, and learns their spelling.
 _MAX_PASS_COUNT = 10
-_BEAM_WIDTH = 32
+_BEAM_WIDTH = 16
 # Scores are log-likelihood ratios. A word above the first is subtracted and not asked for again.
-_CONFIDENT_SCORE, _CANDIDATE_SCORE = 10.0, -10.0
+_CONFIDENT_SCORE, _CANDIDATE_SCORE = 15.0, -10.0
 # The search of a bucket ends once every prefix scores this much below the best earlier one.
-_MAX_SCORE_LOSS = 12.0
+_MAX_SCORE_LOSS = 9.0
 # The logarithm of `BUCKET_COUNT`, which a word gains by having its bucket's hash.
 _HASH_SCORE = 10.375
 # A true prefix with a wrong end can have a high score and that hash, but another end scores higher.

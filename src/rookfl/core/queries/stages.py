@@ -17,8 +17,10 @@ from rookfl.tensors import Tensors
 # noise, within these limits. Too many weak words interfere, so that none is found.
 _MIN_STRENGTH = 3.5
 _MIN_SELECTED_COUNT, _MAX_SELECTED_COUNT = 100, 1500
-# In standard deviations of the noise, which reaches it with a probability of 0.13%.
-_MIN_WORD_COUNT = 3.0
+# A reported word's count reaches one of these, in standard deviations of the noise. A wrong
+# spelling reaches the last with a probability of 0.13%.
+_COUNT_THRESHOLDS = 1.5, 2.0, 2.5, 3.0
+_MAX_FALSE_DISCOVERY_RATE = 0.02
 _CONFIDENCE_FACTOR = 1.96
 
 
@@ -86,7 +88,17 @@ def _list_rows(state: QueryState, total: RoundSum) -> list[QueryRow]:
             map(estimate_share, bins if query.bounds else [*query.categories, None], shares)
         )
     rows = map(estimate_share, state.words, shares)
-    return sorted((r for r in rows if r.value >= _MIN_WORD_COUNT * noise), key=lambda r: -r.value)
+    threshold = _choose_threshold(total.values[: len(state.words)] / total.noise_deviation)
+    return sorted((r for r in rows if r.value >= threshold * noise), key=lambda r: -r.value)
+
+
+def _choose_threshold(counts: Values) -> float:
+    """A wrong spelling's count is only noise, so it is as often below -t as above t."""
+    for threshold in _COUNT_THRESHOLDS:
+        false_count = 1 + np.count_nonzero(counts <= -threshold)
+        if false_count <= _MAX_FALSE_DISCOVERY_RATE * np.count_nonzero(counts >= threshold):
+            break
+    return threshold
 
 
 def _estimate_mean(
