@@ -213,10 +213,12 @@ def run_benchmark(
                 VersionFollower(operator, timeout_seconds),
                 LoadMeter(fleet.get_process_ids),
             )
-            fleet_tasks = [tasks.create_task(fleet.run())]
+            fleet_tasks = [*map(tasks.create_task, (fleet.run(), meter.sample_utilization()))]
             ramp_seconds = scenario.ramp_up_seconds / scenario.time_scale
             await follower.time_versions("ramp_up", WARMUP_COUNT, ramp_seconds)
-            fleet_tasks.append(tasks.create_task(meter.sample_utilization()))
+            # The ramp-up is not timed, so its load matters only as the cause of a stall.
+            if not follower.has_stalled:
+                meter.reset_peak()
             summary = await measure_wave(
                 follower, wave, executor, reader_count, wave_seconds, round_count
             )

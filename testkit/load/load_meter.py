@@ -34,9 +34,14 @@ class LoadMeter:
         self.peak_utilization = 0.0
         self._get_process_ids = get_process_ids
         self._interval_seconds = window_seconds / 5
+        self._samples: deque[tuple[float, dict[int, float]]] = deque(maxlen=6)
+
+    def reset_peak(self) -> None:
+        self.peak_utilization = 0.0
+        self._samples.clear()
 
     async def sample_utilization(self) -> None:
-        samples: deque[tuple[float, dict[int, float]]] = deque(maxlen=6)
+        samples = self._samples
         while True:
             totals = {item: read_runnable_seconds(item) for item in self._get_process_ids()}
             samples.append((now := time.monotonic(), totals))
