@@ -1,9 +1,9 @@
 """Compares the default arm of every recorded case with d4def0b (journal/format-6-runs.md)."""
 
 import csv
+import fnmatch
 import time
 from concurrent.futures import as_completed
-from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Annotated
 
@@ -12,7 +12,7 @@ import numpy as np
 import typer
 
 from benchmarks.generality.cases import generate_cases, omit_link_classes
-from benchmarks.generality.runs import run_arm
+from benchmarks.generality.runs import Run, run_arm
 from testkit.workers import create_worker_pool
 
 BASELINE_FILE = Path(__file__).parents[2] / "journal/format-6-generality.tsv"
@@ -22,14 +22,14 @@ _ROUND_COUNT = 180
 
 
 class Result(msgspec.Struct):
-    accuracy: float
+    run: Run
     cpu_seconds: float
 
 
 def measure_case(seed, name, output_file):
     [case] = [item for item in omit_link_classes(generate_cases(seed, ["*"])) if item.name == name]
     start = time.process_time()
-    result = Result(run_arm(case, round_count=_ROUND_COUNT).accuracy, time.process_time() - start)
+    result = Result(run_arm(case, round_count=_ROUND_COUNT), time.process_time() - start)
     temporary_file = output_file.with_suffix(".tmp")
     temporary_file.write_bytes(msgspec.json.encode(result))
     temporary_file.replace(output_file)
@@ -40,14 +40,16 @@ def run_benchmark(
         Path, typer.Argument(help="Has one file per finished case, which is not run again.")
     ],
     patterns: Annotated[
-        list[str] | None, typer.Argument(help="Globs of SEED-CASE, such as '8821-*-lstm'.")
+        list[str] | None,
+        typer.Argument(help="Globs of SEED-CASE, such as '8821-*-lstm', in run order."),
     ] = None,
     process_count: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
 ) -> None:
     """Print each case's accuracy at round 180. Exits with 1 if one lost over 0.5 points."""
     with BASELINE_FILE.open() as file:
         rows = {f"{r['seed']}-{r['case']}": r for r in csv.DictReader(file, delimiter="\t")}
-    keys = [key for key in rows if any(fnmatchcase(key, item) for item in patterns or ["*"])]
+    matches = (key for item in patterns or ["*"] for key in fnmatch.filter(rows, item))
+    keys = list(dict.fromkeys(matches))
     if not keys:
         raise typer.BadParameter(f"no recorded case matches {patterns}")
     output_directory.mkdir(parents=True, exist_ok=True)
@@ -61,12 +63,15 @@ def run_benchmark(
         for future in as_completed(futures):
             future.result()
     changes = []
-    print("seed\tcase\td4def0b\tformat_6\tchange\tcpu_seconds")
+    print("seed\tcase\td4def0b\tformat_6\tchange\tworst_dialect\tcpu_seconds")
     for key in keys:
         row, result = rows[key], msgspec.json.decode(files[key].read_bytes(), type=Result)
-        changes.append(result.accuracy - float(row["d4def0b"]))
-        figures = f"{result.accuracy:.2f}\t{changes[-1]:+.2f}\t{result.cpu_seconds:.0f}"
-        print(row["seed"], row["case"], row["d4def0b"], figures, sep="\t")
+        run = result.run
+        changes.append(run.accuracy - float(row["d4def0b"]))
+        figures = f"{run.accuracy:.2f}\t{changes[-1]:+.2f}\t{min(run.dialect_accuracies):.2f}"
+        print(
+            row["seed"], row["case"], row["d4def0b"], figures, round(result.cpu_seconds), sep="\t"
+        )
     print(f"mean change {np.mean(changes):+.2f}, worst {min(changes):+.2f}")
     raise typer.Exit(int(min(changes) < -MAX_LOSS_POINTS))
 

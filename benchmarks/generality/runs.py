@@ -23,6 +23,8 @@ class Run(Struct, frozen=True):
     accuracies: list[float]
     seconds_per_round: float
     dropout_percent: float
+    # By dialect, the mean of the last versions.
+    dialect_accuracies: list[float] = []
 
     @property
     def last_accuracies(self):
@@ -57,6 +59,7 @@ def run_job(job, round_count=ROUND_COUNT):
         np.mean(accuracies, axis=1).tolist(),
         float(np.mean([attempt.seconds for attempt in attempts])),
         100 * float(np.mean([a.dropout_count / a.invited_count for a in attempts])),
+        np.mean(accuracies[-LAST_VERSION_COUNT:], axis=0).tolist(),
     )
 
 
