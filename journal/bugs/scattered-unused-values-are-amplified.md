@@ -1,6 +1,6 @@
 # The default optimizer amplifies the penalty of unused values that no fit recognizes
 
-Status: open
+Status: limit
 
 The [fit of the devices' penalty](../device-penalties.md) missed unused values that are scattered through a wide matrix, and those of a vector or narrow table that has few:
 under 8 always, and up to about 15% sometimes. They shrank by up to 10 × √(update count) times their penalty, as in format 5.
@@ -26,16 +26,21 @@ But a trained value with a small, steady gradient toward 0 then stalls, also wit
 
 **Partial fix.** Such a delta is unamplified [only while it is within the measured noise, or shares a penalty](../value-evidence.md). That covers every row of the table above.
 
-**What is open.** If under 2% of a tensor is unused and the penalty is about as large as the typical gradient, neither holds. With 10 to 30 unused values of 2,048, the result is then worse than in d4def0b.
-A cell is the unused weights' change in multiples of their penalty, in d4def0b and now, from one run of `train_feature_weights` with 3,000 updates. At 4e-5, a multiple of 529 is 85% of the weights.
+**A regression in that fix.** If under 2% of a tensor was unused and the penalty was about as large as the typical gradient, neither held. A large unused weight shrank by more than the growing deltas' RMS,
+which lifted its bound for good. Such a shrinkage now [lifts it for one round only](../value-evidence.md#a-shrinkage-is-evidence-for-one-round).
+A cell is the unused weights' change in multiples of their penalty, in d4def0b, with that regression, and now. It is one run of `train_feature_weights` with 3,000 updates and 2,048 values. At 4e-5, a multiple of 529 is 85% of the weights.
 
-| L2 penalty per round | 2 unused | 5 | 10 | 20 | 30 | 45 |
-|---|---|---|---|---|---|---|
-| 2.5e-5 | 153, 1 | 205, 11 | 287, 241 | 280, 53 | 264, 1 | 259, 1 |
-| 4e-5 | 214, 136 | 205, 189 | 232, **543** | 244, **529** | 244, **561** | 235, 1 |
-| 8e-5 | 130, 131 | 104, 126 | 186, 211 | 188, 238 | 171, 233 | 169, 1 |
+| L2 penalty per round | 2 unused | 5 | 10 | 20 | 30 |
+|---|---|---|---|---|---|
+| 2.5e-5 | 153, 1, 1 | 205, 11, 1 | 287, 241, 74 | 280, 53, 15 | 264, 1, 1 |
+| 4e-5 | 214, 136, 138 | 205, 189, 83 | 232, 543, 144 | 244, 529, 162 | 244, 561, 1 |
+| 8e-5 | 130, 131, 128 | 104, 126, 115 | 186, 211, 179 | 188, 238, 232 | 171, 233, 81 |
 
-The bold cells exceed the step bound, which allows 367. A large unused weight shrinks by more than the growing deltas' RMS, which counts as evidence of data for good, and lifts its bound.
-A second bit per value, by which a shared penalty revokes that evidence later, gave 464, 153 and 1 for them. It did not help fewer values, and was not kept, since no pretrained model had run with it.
+**The limit.** If too few values share a penalty to be recognized, and it exceeds the noise, it is amplified like a gradient of its size. That is by at most 10 × √(update count) while it is below the largest RMS of the tensor's growing deltas, and more while it is above.
+No sum can tell such a value from a trained one whose optimum is 0, and the devices' objective has its minimum there too.
 
-**Tests,** in `tests/unit/core/optimizers/test_device_penalties.py`: `test_penalty_that_exceeds_the_noise_among_many_gradients_is_not_amplified` is the expected failure, and its neighbors cover the fixed cases.
+So d4def0b, which trains every value slowly, sometimes keeps more. Over the table and three more seeds the mean multiple is 113 against its 210, but 14 of those 60 cells are higher, by up to 1.9 times.
+At a hundredth of the device rate and penalty, 10 or 20 unused values lose 8% where d4def0b loses 0.5%. The trained values' error then falls by 12% instead of 1%.
+
+**Tests,** in `tests/unit/core/optimizers/test_device_penalties.py`: `test_penalty_that_exceeds_the_noise_among_many_gradients_keeps_the_step_bound` and `test_single_unused_value_is_bounded_once_its_penalty_is_below_the_typical_gradient`.
+They replace an expected failure that required at most 3 times the penalty.

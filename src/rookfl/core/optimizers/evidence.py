@@ -25,47 +25,57 @@ class Evidence(NamedTuple):
 
     # The largest RMS that the deltas of its growing values have had.
     max_growth_rms: float
-    # Whether a value has ever grown, or shrunk by over `max_growth_rms` and unlike a penalty.
-    is_used: Flags
+    # Only this lifts a value's step bound for good.
+    has_grown: Flags
+    # Whether a value has shrunk by over `max_growth_rms` while others shared a different penalty.
+    has_deviated: Flags
 
     def encode_state(self) -> NDArray[np.float32]:
         """Return `max_growth_rms`, and then 16 flags per element."""
-        words = np.packbits(np.pad(self.is_used.ravel(), (0, -self.is_used.size % 16)))
+        flags = np.ravel([self.has_grown, self.has_deviated])
+        words = np.packbits(np.pad(flags, (0, -flags.size % 16)))
         return np.hstack([self.max_growth_rms, words.view("<u2")], dtype="f4")
 
 
 def decode_evidence(state: NDArray[np.float32], shape: tuple[int, ...]) -> Evidence:
     """`state` is empty before the first step."""
-    flags = np.unpackbits(state[1:].astype("<u2").view(np.uint8), count=math.prod(shape))
-    flags = flags if state.size else np.zeros(shape, np.uint8)
-    return Evidence(float(state[:1].max(initial=0)), flags.view(bool).reshape(shape))
+    flags = np.unpackbits(state[1:].astype("<u2").view(np.uint8), count=2 * math.prod(shape))
+    flags = flags if state.size else np.zeros((2, *shape), np.uint8)
+    return Evidence(float(state[:1].max(initial=0)), *flags.view(bool).reshape(2, *shape))
 
 
 def advance_evidence(
     previous: Evidence, delta: Array, parameters: Array, penalty: Array, grid_error: float
-) -> tuple[Evidence, Array]:
-    """Return the next evidence, and the part of `delta` that must not be amplified.
+) -> tuple[Evidence, Flags, Array]:
+    """Return the next evidence, the values that data changes, and the unamplified part of `delta`.
 
-    That is `penalty`, and the delta of each unused value that shares a penalty with others or is
-    within the noise. The growing values measure the noise. Their deltas fall as they converge,
-    which releases a small but steady gradient.
+    Data changes a value that has grown, or whose delta now exceeds `max_growth_rms` and shares no
+    penalty. The unamplified part is `penalty`, and the delta of each value without evidence that
+    shares a penalty with others or is within the noise. The growing values measure the noise.
+    Their deltas fall as they converge, which releases a small but steady gradient.
     """
     is_growing, sizes = delta * parameters > 0, np.abs(delta)
     growth = sizes[is_growing]
     rms = math.sqrt(compute_squared_norm(growth) / max(1, growth.size))
     max_rms = max(previous.max_growth_rms, float(np.float32(rms)))
-    is_candidate = ~previous.is_used & (delta != 0)
-    if not is_candidate.any():
-        return Evidence(max_rms, previous.is_used), penalty
-    # Growing values show the fit which shrinkage is only the other half of a gradient.
-    is_fitted, shared = is_candidate | is_growing, np.zeros(delta.shape)
+    is_fitted = np.asarray(~previous.has_grown & (delta != 0))
+    if not is_fitted.any():
+        return previous._replace(max_growth_rms=max_rms), previous.has_grown, penalty
+    # About as many growing values show the fit which shrinkage is only the other half of a
+    # gradient. More of them would hide a penalty that few values share.
+    stride = max(1, growth.size // np.count_nonzero(is_fitted))
+    is_fitted.flat[np.flatnonzero(is_growing & previous.has_grown)[::stride]] = True
     arguments = delta[is_fitted], parameters[is_fitted], grid_error, _MIN_SHARING_COUNT
+    shared = np.zeros(delta.shape)
     shared[is_fitted] = fit_common_penalty(*arguments)
-    is_used = previous.is_used | (shared == 0) & (is_growing | (sizes > (max_rms or math.inf)))
+    has_grown = previous.has_grown | (shared == 0) & is_growing
+    is_large = (shared == 0) & (sizes > (max_rms or math.inf))
+    has_deviated = previous.has_deviated | is_large & shared.any()
+    is_used = np.asarray(has_grown | is_large)
     noise = _DEVIATION_PER_MEDIAN * np.median(growth) if growth.size else 0
     # What a slice's fit leaves may be the gradient of a rare row, so only a better fit replaces it.
     is_better = (shared != 0) & (np.abs(delta - shared) < np.abs(delta - penalty))
     refitted = np.where(is_better, shared, penalty)
-    is_penalty = ~is_used & ((shared != 0) | (sizes < noise))
+    is_penalty = ~(is_used | has_deviated) & ((shared != 0) | (sizes < noise))
     penalty = np.where(is_penalty, np.where(penalty == 0, delta, refitted), penalty)
-    return Evidence(max_rms, np.asarray(is_used)), penalty
+    return Evidence(max_rms, np.asarray(has_grown), has_deviated), is_used, penalty

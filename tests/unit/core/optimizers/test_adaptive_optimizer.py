@@ -60,7 +60,7 @@ def test_steps_match_the_independent_reference(shapes, seed, delta_scale, accura
         (5, "int8", CHANCE_METRICS, "992be3c90fd3b37b"),
         (5, "int8", {}, "8e20bfe1e6456dde"),
         (5, "int8", {"loss": 2.2}, "b3dc57ee5b3690a2"),
-        (6, "int8", {}, "f92f9ff78142af48"),
+        (6, "int8", {}, "9e30e0dba67d7292"),
     ],
 )
 def test_step_has_the_same_bits_on_every_machine(format_version, encoding, metrics, digest):

@@ -15,7 +15,6 @@ from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
 from rookfl.protocol.encodings import decode_quantized, encode_quantized, find_exact_tensors
 from rookfl.tensors import encode_tensors
 from rookfl.tensors.quantization import BLOCK_SIZE, CODE_BITS, dequantize_values, quantize_values
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 ROUND_COUNT = 25
 # Each of these deltas stands for an equal share of the updates, which round independently.
@@ -186,17 +185,30 @@ def test_few_unused_values_whose_penalty_exceeds_the_noise_move_by_it():
     assert error_ratio < 0.9
 
 
-def test_penalty_that_exceeds_the_noise_among_many_gradients_keeps_the_step_bound():
-    amplification, _ = train_feature_weights((64, 32), 5, 3000, 4e-5)
+@pytest.mark.parametrize("unused_count", [2, 5, 10, 20, 30])
+def test_penalty_that_exceeds_the_noise_among_many_gradients_keeps_the_step_bound(unused_count):
+    amplification, _ = train_feature_weights((64, 32), unused_count, 3000, 4e-5)
     assert amplification * 40 * 4e-5 < 1 - (1 - 10 * math.sqrt(3000) * 4e-5) ** 40
 
 
-@mark_known_bug("scattered-unused-values-are-amplified")
-@pytest.mark.parametrize("unused_count", [5, 20])
-def test_penalty_that_exceeds_the_noise_among_many_gradients_is_not_amplified(unused_count):
-    amplification, _ = train_feature_weights((64, 32), unused_count, 3000, 4e-5)
-    with expect_bug():
-        assert amplification <= 3
+@pytest.mark.parametrize("seed", range(4))
+def test_single_unused_value_is_bounded_once_its_penalty_is_below_the_typical_gradient(seed):
+    """No sum tells one value's penalty from a gradient, so only its size can stop it."""
+    generator, state, rate = np.random.default_rng(seed), {}, 1e-5
+    table, shift = generator.normal(0, [[[1.0]], [[0.5]]], (2, 64, 32)).astype(np.float32)
+    target = table + shift
+    # The penalty starts at twice the RMS of the gradients, and equals it at a value of 0.5.
+    table[0, 0], target[0, 0] = 1.0, 0.0
+    optimizer, values = create_optimizer(JobConfig().optimizer), []
+    for number in range(1, 81):
+        mean = rate * np.float64(target - table).ravel()
+        inputs = StepInput({"table": table}, mean, state, number, 3000, 50 * np.linalg.norm(mean))
+        step, state = optimizer.compute_step(inputs)
+        table = np.float32(table + step.reshape(table.shape))
+        values.append(table[0, 0])
+    assert np.std(table - target) < 0.7 * np.std(shift)
+    # From 0.5, the step bound leaves 0.32 after 80 rounds. One unbounded step can pass 0.5.
+    assert min(values) > 0.2
 
 
 @pytest.mark.parametrize("has_differences", [False, True])
