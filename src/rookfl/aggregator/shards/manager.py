@@ -49,7 +49,7 @@ class ShardManager:
         self._loop = asyncio.get_running_loop()
         self._shards: dict[ShardKey, tuple[Shard, asyncio.Task[None]]] = {}
         # A shard that restarts after an error must not accept updates again once it was closed.
-        self._closed_keys: set[ShardKey] = set()
+        self._closed_epochs: dict[ShardKey, int] = {}
         # By job: the local time until which this node takes none of its shards, and the reason.
         self._suspended_jobs: dict[str, tuple[float, str]] = {}
         self._suspended_until = 0.0
@@ -66,9 +66,13 @@ class ShardManager:
     def close_shard(self, request: CloseShard) -> Shard:
         """Start the drain, which this node would otherwise learn of from its next read."""
         key = request.job_id, request.round_id, request.index
-        if (owned := self._shards.get(key)) is None:
-            raise UnavailableError(f"{self._view.node.name} does not own shard {request.index}")
-        self._closed_keys.add(key)
+        owned = self._shards.get(key)
+        if owned is None or request.epoch not in (None, owned[0].head.epoch):
+            raise UnavailableError(
+                f"{self._view.node.name} does not own shard {request.index} "
+                f"in epoch {request.epoch}"
+            )
+        self._closed_epochs[key] = owned[0].head.epoch
         owned[0].observe_phase(Phase.DRAINING)
         return owned[0]
 
@@ -151,7 +155,7 @@ class ShardManager:
             for head in heads
             if head.owner == self._view.node.instance
         }
-        self._closed_keys &= owned.keys()
+        self._closed_epochs = {k: e for k, e in self._closed_epochs.items() if k in owned}
         for key, (shard, task) in list(self._shards.items()):
             if key not in owned or owned[key][0].epoch != shard.head.epoch:
                 shard.stop()
@@ -161,9 +165,8 @@ class ShardManager:
             if key not in self._shards:
                 shard = Shard(self._view, self._caches, self._checkpoints, head)
                 self._shards[key] = shard, self._task_group.create_task(self._run_shard(key, shard))
-            self._shards[key][0].observe_phase(
-                Phase.DRAINING if key in self._closed_keys else phase
-            )
+            is_closed = self._closed_epochs.get(key) == head.epoch
+            self._shards[key][0].observe_phase(Phase.DRAINING if is_closed else phase)
 
     async def _run_shard(self, key: ShardKey, shard: Shard) -> None:
         try:

@@ -24,7 +24,7 @@ from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierCause, OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
 from rookfl.core.rounds.blocking import get_retry_seconds
-from rookfl.core.rounds.commit_schedule import CommitState, count_required_updates, get_commit_delay
+from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.node.peers.tasks import ClosedShard, PutCheckpoint
@@ -117,10 +117,12 @@ class Shard:
         """Whether another owner could take over without any device sending a byte again."""
         return not (self._transfer_count or self._uncommitted)
 
-    @property
-    def added_update_count(self) -> int:
-        """The updates that a close would commit."""
-        return 0 if self._is_stopped else self._accumulator.update_count
+    def count_updates(self) -> tuple[int, int]:
+        """Return the updates that a close would commit, and a lower bound of their weight."""
+        if self._is_stopped:
+            return 0, 0
+        entries = self._accumulator.entries.values() if self.context.plan.weight_quorum else ()
+        return self._accumulator.update_count, sum_correction_weights(entries)
 
     def has_report(self, pseudonym: str) -> bool:
         return self._accumulator.has_report(pseudonym)
@@ -262,7 +264,9 @@ class Shard:
         self._value_count = self.context.protocol.value_count
         self._log = UploadLog(head.digest, get_max_log_size(self._value_count))
         self._invited_count = list(self.context.shard_indices.values()).count(head.index)
-        self._required_update_count = self._count_required_updates()
+        if self.context.plan.secure:
+            share = self._invited_count / len(self.context.shard_indices)
+            self._required_update_count = share * self.context.config.quorum
         content = head.digest and await self._checkpoints.fetch_checkpoint(head, head.digest)
 
         def create_accumulator() -> Accumulator:
@@ -276,22 +280,6 @@ class Shard:
         self._accumulator = await asyncio.to_thread(create_accumulator)
         self.is_loaded = True
         self.changed.notify()
-
-    def _count_required_updates(self) -> float:
-        snapshot, plan = self._view.snapshot, self.context.plan
-        job, member_count = snapshot.get_job(self.head.job_id), len(self.context.shard_indices)
-        published = [item for item in job.ended_rounds if item.phase is Phase.PUBLISHED]
-        rate = published[-1].update_count / published[-1].invited_count if published else 0.0
-        domain_counts = Counter[str]()
-        domains = {node.instance: node.failure_domain for node in snapshot.nodes.values()}
-        shard_sizes = Counter(self.context.shard_indices.values())
-        for head in snapshot.shard_heads.get(job.job_id, ()):
-            domain_counts[domains.get(head.owner, "")] += shard_sizes[head.index]
-        # The leader reads a weight quorum and the slices' quorums from committed heads alone.
-        is_committed_only = plan.weight_quorum or plan.secure or not domain_counts
-        share = 1.0 if is_committed_only else max(domain_counts.values()) / member_count
-        count = count_required_updates(job.config.quorum, rate * member_count, share)
-        return count * self._invited_count / member_count
 
     def _lacks_replica(self) -> bool:
         if self.head.digest is None:

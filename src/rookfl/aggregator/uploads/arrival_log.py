@@ -68,7 +68,7 @@ class _RoundLog:
             self.arrivals.round_id,
             len(keys),
             len(self.retained_keys.intersection(keys)),
-            {i: (shard.head.epoch, shard.added_update_count) for i, shard in self.shards.items()},
+            {i: (shard.head.epoch, *shard.count_updates()) for i, shard in self.shards.items()},
         )
 
 
@@ -201,9 +201,14 @@ class ArrivalLog:
             self._jobs.pop(job_id, None)
             return
         active = after.active_round
-        if not (active and active.budget) or active.round_id in self._jobs.get(job_id, {}):
+        if not (active and active.budget):
             return
         logs = self._jobs.setdefault(job_id, {})
+        if log := logs.get(active.round_id):
+            if active.phase is Phase.OPEN and before and before.active_round != active:
+                # The round has reopened.
+                log.is_closed = False
+            return
         arrivals = RoundArrivals(
             active.round_id,
             active.opened_at,

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from collections import Counter
 from collections.abc import Mapping
 
 from msgspec import structs
@@ -10,7 +9,7 @@ from msgspec import structs
 from rookfl.coordinator.leader.budgets import ArrivalCollector
 from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.core.records.budgets import OpenRoundStatus, RoundArrivals
-from rookfl.core.records.rounds import Progress, Round
+from rookfl.core.records.rounds import Progress, Round, has_quorums
 from rookfl.core.rounds import leases
 from rookfl.core.rounds.arrival_history import (
     CompletionRates,
@@ -24,7 +23,7 @@ from rookfl.core.rounds.close_rule import (
     is_close_due,
     is_nearly_complete,
 )
-from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.jobs import Job, sum_progress
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -49,7 +48,9 @@ class BudgetMonitor:
         self._has_missed_reply = False
         self._next_poll_at = 0.0
         self._usual_rates: CompletionRates | None = None
-        # For the log: the last ages without a durable quorum, and without its usual updates.
+        # The updates that the last call of `is_close_due` has counted, committed or not.
+        self.received = Progress()
+        # For the log: the last ages without a quorum, and without its usual updates.
         self.quorum_seconds = self.usual_seconds = 0.0
 
     def record_outage(self) -> None:
@@ -77,7 +78,7 @@ class BudgetMonitor:
         now = self._view.clock.get_time()
         age_seconds = math.inf if now >= active.deadline else now - active.opened_at
         self._observe_shards(snapshot, job, active, now)
-        progress = snapshot.get_progress(job.job_id)
+        self.received = progress = snapshot.get_progress(job.job_id)
         is_complete = is_nearly_complete(active, progress.update_count, job.ended_rounds)
         disturbance = None if is_complete else self._disturbance
         state = job.config, active.budget, active.invited_count
@@ -97,29 +98,25 @@ class BudgetMonitor:
         statuses = {
             k: item for k, item in replies.items() if item and item.round_id == active.round_id
         }
-        added_counts = _count_uncommitted_updates(snapshot, job, statuses)
-        update_count = progress.update_count + added_counts.total()
+        # An aggregator of format 5 cannot reopen a shard.
+        if job.is_upgraded:
+            self.received = progress = _add_uncommitted_updates(snapshot, job, statuses)
         prefetching_count = self._cohorts.count_prefetch_leases(active.round_id)
         working_count = prefetching_count + sum(item.working_count for item in statuses.values())
-        added = structs.replace(progress, update_count=update_count)
         is_unreachable = leases.is_quorum_unreachable(
-            job.config, active.budget, added, working_count
+            job.config, active.budget, progress, working_count
         )
         if is_unreachable and self._are_leases_known(job, active, age_seconds, statuses):
             return True
-        update_count -= max(added_counts.values(), default=0)
-        progress = structs.replace(progress, update_count=update_count)
         has_departure = self._collector.departure_round_id == active.round_id
-        possible_count = added.update_count + sum(item.retained_count for item in statuses.values())
+        possible_count = progress.update_count + sum(x.retained_count for x in statuses.values())
         if has_departure and leases.is_lost_to_departure(job.config, possible_count):
             # The round ends when it would have closed with its quorums.
             total_weight = active.budget.weight_quorum or 0
             progress = Progress(job.config.quorum, total_weight=total_weight)
         arrivals = self._collector.get_round(active.round_id)
         groups, rates = arrivals.groups if arrivals else [], self._get_usual_rates(job, active)
-        if update_count < job.config.quorum or progress.total_weight < (
-            active.budget.weight_quorum or 0
-        ):
+        if not has_quorums(job.config, active.budget, progress):
             self.quorum_seconds = age_seconds
         if not has_usual_updates(groups, rates, active.budget.work_level):
             self.usual_seconds = age_seconds
@@ -167,14 +164,17 @@ class BudgetMonitor:
         self._disturbance = Disturbance(now - active.opened_at, stall_seconds)
 
 
-def _count_uncommitted_updates(
+def _add_uncommitted_updates(
     snapshot: Snapshot, job: Job, statuses: Mapping[str, OpenRoundStatus]
-) -> Counter[str]:
-    """Return the updates that only their shards' owners have, by failure domain."""
-    counts = Counter[str]()
+) -> Progress:
+    """Return the committed progress, with the updates that only their shards' owners have."""
+    heads = []
     for head in snapshot.shard_heads[job.job_id]:
-        if (status := statuses.get(head.owner)) and (owner := snapshot.live_nodes.get(head.owner)):
-            epoch, count = status.shard_counts.get(head.index, (head.epoch, 0))
-            if epoch == head.epoch:
-                counts[owner.failure_domain] += max(0, count - head.update_count)
-    return counts
+        counts = statuses[head.owner].shard_counts if head.owner in statuses else {}
+        epoch, count, weight = counts.get(head.index, (head.epoch, 0, 0))
+        is_newer = epoch == head.epoch and count > head.update_count
+        weight = max(weight, head.total_weight or 0)
+        heads.append(
+            structs.replace(head, update_count=count, total_weight=weight) if is_newer else head
+        )
+    return sum_progress(heads)

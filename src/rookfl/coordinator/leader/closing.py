@@ -10,7 +10,7 @@ from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.coordinator.leader.sum_protocols import ProtocolSelector, format_attempt_loss
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.records.budgets import RoundBudget
-from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.records.rounds import Phase, Round, has_quorums
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job, ShardHead
@@ -43,14 +43,14 @@ class RoundCloser:
         self._select_protocol = select_protocol
         self._loop = asyncio.get_running_loop()
         self._holders_missing_since: float | None = None
-        # A round ID, and the local time since which its seal has waited for a committed quorum.
-        self._quorum_wait = 0, 0.0
+        # A draining round, and the local time since which it has waited for a committed quorum.
+        self._quorum_wait: tuple[Round, float] | None = None
 
     def discard_observations(self) -> None:
         """Call after a failed step, which leaves a gap in the observations."""
         if not self._view.is_connected:
             self.budget_monitor.record_outage()
-            self._holders_missing_since, self._quorum_wait = None, (0, 0.0)
+            self._holders_missing_since, self._quorum_wait = None, None
 
     async def monitor_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         await self.budget_monitor.wait_for_imminent_close(active)
@@ -70,8 +70,9 @@ class RoundCloser:
         elif isinstance(holder_error, AttemptLostError):
             await self._writer.fail_round(snapshot, job, active, format_attempt_loss(holder_error))
         elif is_due:
-            await self._advance_round(snapshot, job.job_id, active, Phase.DRAINING)
             budget, monitor = active.budget or RoundBudget(), self.budget_monitor
+            can_reopen = has_quorums(job.config, budget, monitor.received)
+            await self._advance_round(snapshot, job.job_id, active, Phase.DRAINING, can_reopen)
             logger.info(
                 "job %s: round %d close seconds: budget=%.3f quorum=%.3f usual=%.3f planned=%.3f "
                 "age=%.3f commit=%.3f",
@@ -85,7 +86,7 @@ class RoundCloser:
                 raise JobBlockedError(f"no update can be accepted: {holder_error.message}")
 
     async def _advance_round(
-        self, snapshot: Snapshot, job_id: str, active: Round, phase: Phase
+        self, snapshot: Snapshot, job_id: str, active: Round, phase: Phase, can_reopen: bool = False
     ) -> None:
         """A concurrent invitation must not cost a failed transaction and another step."""
 
@@ -93,7 +94,7 @@ class RoundCloser:
             if current.active_round != active:
                 return None
             now = self._view.clock.get_time()
-            return transitions.advance_active_round(current, active, phase, now)
+            return transitions.advance_active_round(current, active, phase, now, can_reopen)
 
         fence_keys = [records.format_shard_fence_key(job_id)] if phase is Phase.SEALED else []
         await self._writer.commit_change(
@@ -139,22 +140,39 @@ class RoundCloser:
         heads = snapshot.shard_heads[job.job_id]
         is_drained = all(head.is_drained or head.owner not in aggregators for head in heads)
         drain_seconds = _DRAIN_TIMEOUT_FACTOR * self._view.timeout_seconds
+        progress = snapshot.get_progress(job.job_id)
+        can_reopen = active.can_reopen and now < active.deadline
+        if can_reopen and not has_quorums(job.config, active.budget, progress):
+            if is_drained or self._has_quorum_timed_out(active):
+                await self._reopen_round(snapshot, job, active)
+            return
         is_due = is_drained or now >= active.phase_started_at + drain_seconds
         if is_due and not self._is_waiting_for_quorum(snapshot, job, active):
             await self._advance_round(snapshot, job.job_id, active, Phase.SEALED)
             # The uploads that the close has interrupted count toward the next budget.
             self._collector.start_collection()
 
+    async def _reopen_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
+        """The lost updates have neither a receipt nor a refusal, so their devices repeat them."""
+        logger.warning("job %s: round %d lost uncommitted updates", job.job_id, active.round_id)
+        heads, now = snapshot.shard_heads[job.job_id], self._view.clock.get_time()
+        job, heads = transitions.reopen_round(job, active, heads, now)
+        puts = {format_head_key(head): head for head in heads}
+        await self._writer.commit_job(snapshot, job, puts, snapshot.get_expected(*puts))
+
     def _is_waiting_for_quorum(self, snapshot: Snapshot, job: Job, active: Round) -> bool:
-        """A close counts on the uncommitted updates of all failure domains except one."""
+        """Late commits in several failure domains point to etcd or to load, and may yet succeed."""
         owners = {head.owner for head in snapshot.shard_heads[job.job_id] if not head.is_drained}
         domains = {n.failure_domain for n in snapshot.nodes.values() if n.instance in owners}
         if len(domains) < 2 or snapshot.get_progress(job.job_id).update_count >= job.config.quorum:
             return False
-        if self._quorum_wait[0] != active.round_id:
-            self._quorum_wait = active.round_id, self._loop.time()
+        return not self._has_quorum_timed_out(active)
+
+    def _has_quorum_timed_out(self, active: Round) -> bool:
+        if self._quorum_wait is None or self._quorum_wait[0] != active:
+            self._quorum_wait = active, self._loop.time()
         waited_seconds = self._loop.time() - self._quorum_wait[1]
-        return waited_seconds < _HOLDER_TIMEOUT_FACTOR * self._view.timeout_seconds
+        return waited_seconds >= _HOLDER_TIMEOUT_FACTOR * self._view.timeout_seconds
 
 
 def _has_live_majority(snapshot: Snapshot) -> bool:

@@ -176,6 +176,7 @@ class JobDriver:
             else:
                 self._selector.reset_timeout()
         elif active.phase is Phase.OPEN:
+            self._preparer.discard_version()
             self._classifier.start_if_due(job, active)
             await self._closer.monitor_round(snapshot, job, active)
         elif active.phase is Phase.DRAINING:

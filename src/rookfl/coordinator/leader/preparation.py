@@ -24,7 +24,7 @@ from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator, Confirmations
 from rookfl.core.quality.trends import RoundLevels
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.core.records.rounds import Phase, Progress, Round
+from rookfl.core.records.rounds import Phase, Progress, Round, has_quorums
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.downloads import set_copy_spacing
 from rookfl.core.rounds.jobs import Job, ShardHead, select_summed_heads, sum_progress
@@ -72,7 +72,8 @@ class VersionPreparer:
         self._arrivals = arrivals
         self._start_planning = start_planning
         self._early_task: asyncio.Task[PreparedVersion] | None = None
-        self._early_round_id = 0
+        # A round that reopens and closes again has another record.
+        self._early_round: Round | None = None
         # Those from which `_early_task` derives, once every owner has answered.
         self._early_digests: list[str | None] | None = None
         self._staged_digest = ""
@@ -89,10 +90,9 @@ class VersionPreparer:
 
     def start_early(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         """Call while `active` is draining."""
-        is_new = active.round_id != self._early_round_id
-        if is_new and allows_early_derivation(job):
+        if active != self._early_round and allows_early_derivation(job):
             self.discard_version()
-            self._early_round_id = active.round_id
+            self._early_round = active
             self._early_task = start_task(self._prepare_early(snapshot, job, active))
 
     async def wait_for_unsealed_version(self, job: Job, active: Round) -> PreparedVersion | None:
@@ -102,7 +102,7 @@ class VersionPreparer:
         Once a majority has stored the version, the checkpoint needs no replica and no commit.
         """
         view, task = self._view, self._early_task
-        is_closed = self._early_round_id == active.round_id and self._early_digests
+        is_closed = self._early_round == active and self._early_digests
         if not (task and is_closed and is_derived_in_parallel(job)):
             return None
         end_time = active.phase_started_at + _SEAL_DEFERRAL_FACTOR * view.timeout_seconds
@@ -121,8 +121,9 @@ class VersionPreparer:
         """Return the version of the sealed `heads`, once a majority has stored it."""
         assert job.active_round is not None
         key = job.active_round.round_id, [head.digest for head in heads]
+        early_round_id = self._early_round and self._early_round.round_id
         try:
-            if self._early_task and key == (self._early_round_id, self._early_digests):
+            if self._early_task and key == (early_round_id, self._early_digests):
                 with contextlib.suppress(UnavailableError):
                     if self._is_recent(prepared := await self._early_task):
                         return prepared
@@ -139,7 +140,7 @@ class VersionPreparer:
         async def close_shard(head: ShardHead) -> ClosedShard:
             if (owner := snapshot.live_nodes.get(head.owner)) is None:
                 raise UnavailableError(f"the owner of shard {head.index} is not live")
-            request = CloseShard(job.job_id, active.round_id, head.index)
+            request = CloseShard(job.job_id, active.round_id, head.index, head.epoch)
             reply = await self._transport.call(owner.peer_url, request)
             shard = msgspec.msgpack.decode(reply, type=ClosedShard)
             # The shard may have moved away and back, and the owner may not have noticed either.
@@ -154,8 +155,9 @@ class VersionPreparer:
         self._arrivals.start_collection()
         shards.sort(key=lambda shard: shard.head.index)
         heads = select_summed_heads([shard.head for shard in shards])
-        if sum_progress(heads).update_count < job.config.quorum:
-            raise UnavailableError("the last checkpoints have fewer updates than the quorum")
+        progress = sum_progress(heads)
+        if not has_quorums(job.config, active.budget if active.can_reopen else None, progress):
+            raise UnavailableError("the last checkpoints lack the quorum")
         self._early_digests = [head.digest for head in heads]
         return await self._prepare_version(job, heads, shards[0].value_count, timer)
 

@@ -189,8 +189,9 @@ class OpenRoundStatus(Struct, array_like=True):
     working_count: int
     # Those of them that have sent a request since their assignment, or cannot renew a lease.
     retained_count: int
-    # By the index of each shard that it owns: the epoch, and the updates in the running sum.
-    shard_counts: dict[int, tuple[int, int]]
+    # By the index of each shard that it owns: the epoch, the updates in the running sum, and a
+    # lower bound of their `Progress.total_weight`.
+    shard_counts: dict[int, tuple[int, int, int]]
 
 
 class ArrivalChanges(Struct, array_like=True):

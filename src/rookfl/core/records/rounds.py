@@ -39,7 +39,7 @@ NEXT_PHASES: dict[Phase, frozenset[Phase]] = {
     Phase.SELECTING: frozenset({Phase.INVITED, Phase.OPEN}),
     Phase.INVITED: frozenset({Phase.OPEN}),
     Phase.OPEN: frozenset({Phase.DRAINING, Phase.ABANDONED}),
-    Phase.DRAINING: frozenset({Phase.SEALED, Phase.ABANDONED}),
+    Phase.DRAINING: frozenset({Phase.OPEN, Phase.SEALED, Phase.ABANDONED}),
     Phase.SEALED: frozenset({Phase.PUBLISHED, Phase.EVALUATED, Phase.ABANDONED}),
     Phase.PUBLISHED: frozenset(),
     Phase.EVALUATED: frozenset(),
@@ -88,6 +88,8 @@ class Round(ExtensibleRecord, frozen=True):
     quorum_wait_seconds: float | UnsetType = UNSET
     # In a selection: an evaluation's ID, and the cluster time since which it has lacked devices.
     evaluator_wait: tuple[int, float] | UnsetType = UNSET
+    # While draining: the close has counted on uncommitted updates, and is undone if they are lost.
+    can_reopen: bool | UnsetType = UNSET
 
     @property
     def product(self) -> str:
@@ -124,6 +126,12 @@ def advance_round(round_: Round, phase: Phase, now: float, **changes: object) ->
 
 def is_accepting_updates(round_: Round, now: float) -> bool:
     return round_.phase is Phase.OPEN and now < round_.deadline
+
+
+def has_quorums(config: JobConfig, budget: RoundBudget | None, progress: Progress) -> bool:
+    """Return whether `progress` has the quorum of updates and that of weight."""
+    weight_quorum = (budget and budget.weight_quorum) or 0
+    return progress.update_count >= config.quorum and progress.total_weight >= weight_quorum
 
 
 def get_first_slot_time(selecting: Round) -> float:

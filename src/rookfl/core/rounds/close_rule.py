@@ -121,10 +121,7 @@ def is_close_due(
     disturbance: Disturbance | None = None,
     usual_rates: CompletionRates | None = None,
 ) -> bool:
-    """`groups` are the arrivals in the first `age_seconds`.
-
-    `progress` has the reports that the loss of any one failure domain would leave.
-    """
+    """`groups` are the arrivals in the first `age_seconds`. `progress` need not be committed."""
     state = config, budget, invited_count, progress, age_seconds, disturbance
     if (is_due := decide_without_arrivals(*state)) is not None:
         return is_due

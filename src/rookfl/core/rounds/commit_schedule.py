@@ -14,11 +14,10 @@ _MAX_PAUSE_SECONDS = 0.5
 # While checkpoints exceed this share of the upload bytes, the interval and the pause are longer.
 _MAX_TRAFFIC_SHARE = 0.1
 _BACKOFF_FACTOR = 4
-# A round closes with about this share of its usual updates.
-_CLOSING_SHARE = 0.93
-# No periodic commit starts in this last part of a budget, where it would delay the one that lets
-# the round close (journal/round-costs.md).
+# No periodic commit starts within this part of a budget before or after its end. It would compete
+# with the round's sum, or delay the commit that a secure round needs (journal/regional-rounds.md).
 _RESERVED_FRACTION = 0.4
+_MAX_DEFERRED_SECONDS = 5.0
 # A shard whose uploads have paused commits this fraction of the budget before its end.
 _LEAD_FRACTION = 0.15
 # If the round stays open, the next commits follow after this fraction of it.
@@ -55,24 +54,16 @@ class CommitState(Struct, frozen=True, kw_only=True):
     # None unless the round has a time budget.
     planned_close_at: float | None = None
     has_committed_quorum: bool = False
-    # The shard's part of `count_required_updates`.
+    # The shard's part of the quorum in a secure round, which closes only on committed slices.
     required_update_count: float = 0.0
-
-
-def count_required_updates(quorum: int, usual_count: float, domain_share: float) -> float:
-    """Return the committed updates with which a round keeps its quorum through a domain's loss.
-
-    `domain_share` is the largest failure domain's share of the members.
-    """
-    count = max(quorum, _CLOSING_SHARE * usual_count)
-    return max(0.0, count - (count - quorum) / domain_share)
 
 
 def get_commit_delay(state: CommitState, now: float) -> float | None:
     """Return the seconds until the next commit is due, or None if there is nothing to commit."""
-    batch_size = _BATCH_SIZE_PER_REPLICA * state.replica_count
-    if state.is_urgent or state.uncommitted_report_count >= batch_size:
+    if state.is_urgent:
         return 0.0
+    if state.uncommitted_report_count >= _BATCH_SIZE_PER_REPLICA * state.replica_count:
+        return _defer_past_close(state, now) - now
     if state.uncommitted_report_count == 0:
         # Without a delay, an unreachable replacement would cause checkpoints back to back.
         due_at = state.last_commit_at + _REPLACEMENT_INTERVAL_SECONDS
@@ -85,7 +76,11 @@ def get_commit_delay(state: CommitState, now: float) -> float | None:
         interval *= _BACKOFF_FACTOR
     due_at = state.batch_started_at + min(interval, _MAX_COMMIT_INTERVAL_SECONDS)
     if state.planned_close_at is not None:
-        due_at = _fit_to_close(state, state.planned_close_at, due_at)
+        seconds = _PLANNED_SECONDS_PER_MEMBER * (state.update_count + state.unreported_count)
+        due_at = max(due_at, state.batch_started_at + min(seconds, _MAX_PLANNED_INTERVAL_SECONDS))
+        if state.required_update_count and not state.has_committed_quorum:
+            due_at = _fit_to_secure_close(state, state.planned_close_at, due_at)
+        due_at = _defer_past_close(state, max(due_at, now))
     # An abort alone does not justify an early checkpoint.
     if state.transfer_count == 0 and state.update_count > state.committed_update_count:
         pause_seconds = min(_PAUSE_FRACTION * interval, _MAX_PAUSE_SECONDS)
@@ -94,12 +89,18 @@ def get_commit_delay(state: CommitState, now: float) -> float | None:
     return max(due_at, state.last_commit_at + spacing) - now
 
 
-def _fit_to_close(state: CommitState, close_at: float, due_at: float) -> float:
-    """A round closes only once the loss of one failure domain would leave it a quorum."""
-    seconds = _PLANNED_SECONDS_PER_MEMBER * (state.update_count + state.unreported_count)
-    due_at = max(due_at, state.batch_started_at + min(seconds, _MAX_PLANNED_INTERVAL_SECONDS))
-    if state.has_committed_quorum:
+def _defer_past_close(state: CommitState, due_at: float) -> float:
+    """A plain round closes on received updates, and its last checkpoint then commits them."""
+    if state.planned_close_at is None or state.required_update_count:
         return due_at
+    reserved_seconds = _RESERVED_FRACTION * (state.planned_close_at - state.opened_at)
+    if due_at < state.planned_close_at - reserved_seconds:
+        return due_at
+    latest_at = state.batch_started_at + _MAX_DEFERRED_SECONDS
+    return max(due_at, min(state.planned_close_at + reserved_seconds, latest_at))
+
+
+def _fit_to_secure_close(state: CommitState, close_at: float, due_at: float) -> float:
     if state.committed_update_count < state.required_update_count <= state.update_count:
         return state.batch_started_at
     round_seconds = close_at - state.opened_at

@@ -191,10 +191,21 @@ def open_round(
     return update_selection(job, now), heads
 
 
-def advance_active_round(job: Job, active: Round, phase: Phase, now: float) -> Job:
+def advance_active_round(
+    job: Job, active: Round, phase: Phase, now: float, can_reopen: bool = False
+) -> Job:
     time_field = "closed_at" if phase is Phase.DRAINING else "sealed_at"
-    round_ = advance_round(active, phase, now, **{time_field: now})
+    round_ = advance_round(active, phase, now, can_reopen=can_reopen or UNSET, **{time_field: now})
     return update_selection(structs.replace(job, active_round=round_), now)
+
+
+def reopen_round(
+    job: Job, active: Round, heads: Sequence[ShardHead], now: float
+) -> tuple[Job, list[ShardHead]]:
+    """A shard stays closed for its epoch, so each continues from its checkpoint in a new one."""
+    round_ = advance_round(active, Phase.OPEN, now, closed_at=None, can_reopen=UNSET)
+    heads = [structs.replace(head, epoch=head.epoch + 1, is_drained=False) for head in heads]
+    return update_selection(structs.replace(job, active_round=round_), now), heads
 
 
 def publish_round(

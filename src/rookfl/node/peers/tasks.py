@@ -40,6 +40,8 @@ class CloseShard(PeerRequest, frozen=True):
     job_id: str
     round_id: int
     index: int
+    # A delayed request must not close a reopened shard. A leader of format 5 sends None.
+    epoch: int | None = None
 
 
 class ClosedShard(Struct, frozen=True):

@@ -3,7 +3,7 @@
 import pytest
 from msgspec import structs
 
-from rookfl.core.rounds.commit_schedule import CommitState, count_required_updates, get_commit_delay
+from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
 
 STATE = CommitState(
     replica_count=1,
@@ -58,7 +58,7 @@ def test_commit_delay(changes, expected_seconds):
         ({"batch_started_at": 107, "last_commit_at": 107, "update_count": 201} | COMMITTED, 108.8),
     ],
 )
-def test_commits_fit_a_planned_close(changes, due_at):
+def test_commits_fit_a_secure_close(changes, due_at):
     state = CommitState(
         **structs.asdict(STATE)
         | {"checkpoint_size": 2**24, "transfer_count": 1, "last_commit_at": 100}
@@ -70,9 +70,22 @@ def test_commits_fit_a_planned_close(changes, due_at):
     assert now + get_commit_delay(state, now) == pytest.approx(due_at)
 
 
-@pytest.mark.parametrize("domain_share", [1 / 3, 1 / 2, 1])
-def test_required_updates_leave_the_quorum_without_a_domain(domain_share):
-    closing_count = 0.93 * 3600
-    uncommitted_count = closing_count - count_required_updates(3000, 3600, domain_share)
-    assert closing_count - domain_share * uncommitted_count == pytest.approx(3000)
-    assert count_required_updates(3000, 0, domain_share) == 3000
+@pytest.mark.parametrize(
+    ("changes", "due_at"),
+    [
+        ({"batch_started_at": 101}, 103),
+        ({"batch_started_at": 101, "uncommitted_report_count": 256}, 101),
+        # No periodic commit or full batch competes with the sum, for up to 5 s.
+        ({"batch_started_at": 103}, 108),
+        ({"batch_started_at": 106}, 109.8),
+        ({"batch_started_at": 104.5, "uncommitted_report_count": 256}, 109.5),
+        ({"batch_started_at": 106, "is_urgent": True}, 106),
+        ({"batch_started_at": 106, "unreported_count": 0}, 106),
+        ({"batch_started_at": 110}, 112),
+    ],
+)
+def test_plain_round_commits_nothing_around_its_planned_close(changes, due_at):
+    state = structs.replace(STATE, last_commit_at=100, opened_at=100, planned_close_at=107)
+    state = structs.replace(state, **changes)
+    now = state.batch_started_at
+    assert now + get_commit_delay(state, now) == pytest.approx(due_at)

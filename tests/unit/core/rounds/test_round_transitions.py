@@ -14,6 +14,7 @@ LEGAL_TRANSITIONS = {
     ("invited", "open"),
     ("open", "draining"),
     ("open", "abandoned"),
+    ("draining", "open"),
     ("draining", "sealed"),
     ("draining", "abandoned"),
     ("sealed", "published"),
