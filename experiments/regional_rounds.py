@@ -7,7 +7,6 @@ Each node has a network namespace, and the regions are 60, 100 and 150 ms apart.
 """
 
 import asyncio
-import subprocess
 from pathlib import Path
 
 import typer
@@ -28,20 +27,16 @@ from testkit.network import enter_private_namespaces
 _TIMEOUT_SECONDS = 280
 
 
-def set_mtu(cluster, mtu):
-    commands = [f"ip -netns {name} link set eth0 mtu {mtu}" for name in cluster.regions]
-    devices = *(f"port{index}" for index in range(len(cluster.regions))), "bridge0", "delay0"
-    for command in commands + [f"ip link set {device} mtu {mtu}" for device in devices]:
-        subprocess.run(command.split(), check=True)
-
-
 async def run_job(cluster, cohort_size, version_count, time_scale):
     """The quorum is half of the cohort, as in the main job."""
     config = JobConfig(
         cohort_size=cohort_size, check_in_period_seconds=0, selection_window_seconds=1
     )
     scenario = Scenario(
-        available_count=5 * cohort_size, ramp_up_seconds=3, time_scale=time_scale, deltas="synthetic"
+        available_count=5 * cohort_size,
+        ramp_up_seconds=3,
+        time_scale=time_scale,
+        deltas="synthetic",
     )
     target = Target(cluster.device_urls, JOB_ID, cluster.device_key, cluster.ca_file)
     async with (
@@ -69,7 +64,7 @@ def run_experiment(
 ):
     enter_private_namespaces()
     cluster = RegionalCluster(output_directory, aggregator_count, 0)
-    set_mtu(cluster, mtu)
+    cluster._network.set_mtu(mtu)
     with cluster:
         asyncio.run(run_job(cluster, cohort_size, version_count, time_scale))
     summarize_logs(list(output_directory.glob(f"*/{LOG_FILE}")))

@@ -104,6 +104,13 @@ class Network:
             _run_ip_commands(*routes, namespace=name)
         return process_ids
 
+    def set_mtu(self, size: int) -> None:
+        """Call after `add_delays`."""
+        for name in self.addresses:
+            _run_ip_commands(f"link set eth0 mtu {size}", namespace=name)
+        devices = *map(self._get_port, self.addresses), "bridge0", _DELAY_DEVICE
+        _run_ip_commands(*(f"link set {device} mtu {size}" for device in devices))
+
     def set_connected(self, name: str, is_connected: bool) -> None:
         """A disconnected node's packets are lost without an error, also those of clients."""
         _run_ip_commands(

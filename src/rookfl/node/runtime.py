@@ -206,6 +206,7 @@ async def create_runtime(
     timeout_seconds = config.node_timeout_seconds
     async with (
         create_session(tls) as session,
+        create_session(tls) as transfer_session,
         create_session(config.etcd_tls or tls) as etcd_session,
         open_key_holder_client(config) as key_holders,
         contextlib.AsyncExitStack() as cleanup,
@@ -217,7 +218,9 @@ async def create_runtime(
             config,
             key_rings,
             ClusterView(store, node, timeout_seconds),
-            HttpPeerTransport(session, peer_token, _PEER_TIMEOUT_FACTOR * timeout_seconds),
+            HttpPeerTransport(
+                session, peer_token, _PEER_TIMEOUT_FACTOR * timeout_seconds, transfer_session
+            ),
             store,
             session,
             certificate,

@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import sys
 from unittest import mock
 
 import aiohttp
@@ -16,8 +17,9 @@ from rookfl.node.peers.control import ReadState
 from rookfl.node.peers.decoding import decode_request, receive_request
 from rookfl.node.peers.lifecycle import PutBlob
 from rookfl.node.peers.selection import GetCandidates
-from rookfl.node.peers.tasks import PutCheckpoint
+from rookfl.node.peers.tasks import GetSlice, PutCheckpoint
 from rookfl.node.peers.transport import PEER_PATH, HttpPeerTransport, _encode_request
+from rookfl.node.sessions import create_session
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
@@ -50,6 +52,46 @@ async def call_peer(request, delay_seconds, timeout_seconds):
 async def test_fsync_of_a_large_blob_may_outlast_the_timeout():
     request = PutBlob(BlobId("job", 1, "digest"), bytes(32 * 2**20))
     assert await call_peer(request, delay_seconds=0.5, timeout_seconds=0.1) == b"stored"
+
+
+async def test_slices_keep_their_connection_between_other_requests():
+    async def reply_with_port(http_request):
+        await http_request.read()
+        return web.Response(text=str(http_request.transport.get_extra_info("peername")[1]))
+
+    application = web.Application()
+    application.router.add_post(PEER_PATH, reply_with_port)
+    async with (
+        test_utils.TestServer(application) as server,
+        create_session(None) as session,
+        create_session(None) as transfer_session,
+    ):
+        transport = HttpPeerTransport(session, KeyRing("token"), 60, transfer_session)
+        url, request = str(server.make_url("")), GetSlice("digest", 0, 1)
+        port = await transport.call(url, request)
+        calls = (transport.call(url, create_checkpoint(1)) for _ in range(8))
+        assert port not in await asyncio.gather(*calls)
+        assert await transport.call(url, request) == port
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux grows the buffer for SO_RCVLOWAT")
+async def test_new_connection_has_a_large_buffer_and_delivers_a_short_reply():
+    async def reply_in_part(http_request):
+        response = web.StreamResponse()
+        await response.prepare(http_request)
+        await response.write(b"1")
+        await asyncio.Future()
+
+    application = web.Application()
+    application.router.add_get("/", reply_in_part)
+    async with (
+        test_utils.TestServer(application) as server,
+        create_session(None) as session,
+        session.get(server.make_url("/")) as response,
+    ):
+        assert await response.content.readany() == b"1"
+        connection = response.connection.transport.get_extra_info("socket")
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= 2**20
 
 
 def create_checkpoint(size):

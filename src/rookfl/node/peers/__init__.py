@@ -11,5 +11,9 @@ class ContentRequest(PeerRequest, frozen=True):
     """Its last field is a large `content`, which is sent and decoded without a copy."""
 
 
+class TransferRequest(PeerRequest, frozen=True):
+    """The next round waits for its large reply, so such requests have their own connections."""
+
+
 class PollRequest(PeerRequest, frozen=True):
     """It is frequent, and its handler never waits, so all polls share a connection."""

@@ -3,7 +3,7 @@
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import ReleasedModel
-from rookfl.node.peers import PeerRequest
+from rookfl.node.peers import PeerRequest, TransferRequest
 
 
 class GetBlob(PeerRequest, frozen=True):
@@ -12,7 +12,7 @@ class GetBlob(PeerRequest, frozen=True):
     blob_id: BlobId
 
 
-class GetModelPart(PeerRequest, frozen=True):
+class GetModelPart(TransferRequest, frozen=True):
     """To a coordinator, or to an aggregator that relays it. Without a copy, the reply is empty."""
 
     blob_id: BlobId

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from rookfl.core.aggregation import packing
 from rookfl.core.rounds.jobs import ShardHead
-from rookfl.node.peers import ContentRequest, PeerRequest
+from rookfl.node.peers import ContentRequest, PeerRequest, TransferRequest
 from rookfl.protocol.errors import UnavailableError
 from rookfl.tensors import Buffer, IntVector
 
@@ -56,13 +56,13 @@ class GetCheckpoint(PeerRequest, frozen=True):
     digest: str
 
 
-class GetReports(PeerRequest, frozen=True):
+class GetReports(TransferRequest, frozen=True):
     """To a holder. The reply is a digest, then its content: the checkpoint with an empty sum."""
 
     digest: str
 
 
-class GetSlice(PeerRequest, frozen=True):
+class GetSlice(TransferRequest, frozen=True):
     """To a holder. The reply is the values `start:stop` of the checkpoint's sum, in its form."""
 
     digest: str
@@ -70,7 +70,7 @@ class GetSlice(PeerRequest, frozen=True):
     stop: int
 
 
-class SumSlices(PeerRequest, frozen=True):
+class SumSlices(TransferRequest, frozen=True):
     """To an aggregator. The reply is the sum of the `GetSlice` replies of several checkpoints."""
 
     # By checkpoint digest: the instance of the holder to ask.

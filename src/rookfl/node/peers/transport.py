@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 
 from rookfl.auth.key_rings import KeyRing
-from rookfl.node.peers import ContentRequest, PeerRequest, PollRequest
+from rookfl.node.peers import ContentRequest, PeerRequest, PollRequest, TransferRequest
 from rookfl.node.peers.polls import PollChannel, UpgradeRefusedError
 from rookfl.node.send_progress import MonitoredBody
 from rookfl.protocol.errors import UnavailableError
@@ -32,13 +32,23 @@ class PeerTransport(Protocol):
 
 
 class HttpPeerTransport:
+    """A pool uses its connections in turn, and one that has carried no large reply is slow.
+
+    So each `TransferRequest` uses `transfer_session` (journal/peer-transfers.md).
+    """
+
     def __init__(
-        self, session: aiohttp.ClientSession, peer_token: KeyRing, timeout_seconds: float
+        self,
+        session: aiohttp.ClientSession,
+        peer_token: KeyRing,
+        timeout_seconds: float,
+        transfer_session: aiohttp.ClientSession | None = None,
     ) -> None:
         # By peer URL: the local time until which its polls are ordinary requests.
         self._refused_until = defaultdict[str, float](float)
         self._channels = defaultdict[str, list[PollChannel]](list)
         self._session = session
+        self._transfer_session = transfer_session or session
         self._peer_token = peer_token
         self._timeout_seconds = timeout_seconds
 
@@ -54,7 +64,7 @@ class HttpPeerTransport:
         # `sock_read` starts once the kernel has the body, which may leave slowly.
         has_content = isinstance(request, ContentRequest)
         return await send_peer_request(
-            self._session,
+            self._transfer_session if isinstance(request, TransferRequest) else self._session,
             self._peer_token,
             peer_url + PEER_PATH,
             parts,
