@@ -117,15 +117,14 @@ def late_commits(monkeypatch):
 
 
 @pytest.mark.usefixtures("late_commits")
-@pytest.mark.parametrize(("count", "is_committed"), [(FINISHER_COUNT, False), (QUORUM + 1, True)])
-def test_uncommitted_updates_count_if_the_quorum_survives_the_loss_of_a_domain(count, is_committed):
+@pytest.mark.parametrize("count", [FINISHER_COUNT, QUORUM + 1])
+def test_uncommitted_updates_count_toward_the_close(count):
     async def check_fleet(fleet):
         fleet.get_finisher_count = lambda round_id: count
         rounds = await fleet.wait_for_rounds(2)
 
         assert [round_.update_count for round_ in rounds] == [count] * 2
-        expected = WORK_SECONDS + 6 if is_committed else BUDGET_SECONDS
-        assert list_open_seconds(rounds) == pytest.approx([expected] * 2, abs=0.6)
+        assert list_open_seconds(rounds) == pytest.approx([BUDGET_SECONDS] * 2, abs=0.6)
 
     run_fleet(check_fleet)
 

@@ -141,13 +141,18 @@ class RoundCloser:
         is_drained = all(head.is_drained or head.owner not in aggregators for head in heads)
         drain_seconds = _DRAIN_TIMEOUT_FACTOR * self._view.timeout_seconds
         progress = snapshot.get_progress(job.job_id)
-        can_reopen = active.can_reopen and now < active.deadline
+        can_reopen = active.can_reopen and aggregators and now < active.deadline
         if can_reopen and not has_quorums(job.config, active.budget, progress):
-            if is_drained or self._has_quorum_timed_out(active):
+            # A new epoch discards the uncommitted updates, so it waits for owners that may commit.
+            may_commit = not is_drained or _has_late_domains(snapshot, heads)
+            if not (may_commit and self._is_within_quorum_timeout(active)):
                 await self._reopen_round(snapshot, job, active)
             return
         is_due = is_drained or now >= active.phase_started_at + drain_seconds
-        if is_due and not self._is_waiting_for_quorum(snapshot, job, active):
+        may_reach_quorum = progress.update_count < job.config.quorum and _has_late_domains(
+            snapshot, heads
+        )
+        if is_due and not (may_reach_quorum and self._is_within_quorum_timeout(active)):
             await self._advance_round(snapshot, job.job_id, active, Phase.SEALED)
             # The uploads that the close has interrupted count toward the next budget.
             self._collector.start_collection()
@@ -160,19 +165,17 @@ class RoundCloser:
         puts = {format_head_key(head): head for head in heads}
         await self._writer.commit_job(snapshot, job, puts, snapshot.get_expected(*puts))
 
-    def _is_waiting_for_quorum(self, snapshot: Snapshot, job: Job, active: Round) -> bool:
-        """Late commits in several failure domains point to etcd or to load, and may yet succeed."""
-        owners = {head.owner for head in snapshot.shard_heads[job.job_id] if not head.is_drained}
-        domains = {n.failure_domain for n in snapshot.nodes.values() if n.instance in owners}
-        if len(domains) < 2 or snapshot.get_progress(job.job_id).update_count >= job.config.quorum:
-            return False
-        return not self._has_quorum_timed_out(active)
-
-    def _has_quorum_timed_out(self, active: Round) -> bool:
+    def _is_within_quorum_timeout(self, active: Round) -> bool:
         if self._quorum_wait is None or self._quorum_wait[0] != active:
             self._quorum_wait = active, self._loop.time()
         waited_seconds = self._loop.time() - self._quorum_wait[1]
-        return waited_seconds >= _HOLDER_TIMEOUT_FACTOR * self._view.timeout_seconds
+        return waited_seconds < _HOLDER_TIMEOUT_FACTOR * self._view.timeout_seconds
+
+
+def _has_late_domains(snapshot: Snapshot, heads: Sequence[ShardHead]) -> bool:
+    """Missing last commits in several failure domains point to etcd or to load, not to a loss."""
+    owners = {head.owner for head in heads if not head.is_drained}
+    return len({n.failure_domain for n in snapshot.nodes.values() if n.instance in owners}) > 1
 
 
 def _has_live_majority(snapshot: Snapshot) -> bool:
