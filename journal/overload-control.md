@@ -35,6 +35,27 @@ These options were compared by reasoning, and not built:
 | Only a cap on the set-aside nodes | One exists, at half. A lower one would also apply to a lossy site, and false findings would always fill it. |
 | Starting the jobs some seconds apart | Rounds run back to back, so the demand returns at once, and a job on an idle cluster would wait for nothing. |
 
+## Measurements
+
+`python -m experiments.congested_links DIRECTORY` runs three jobs for 120 s on three machines of two aggregators, whose links of 12 MB/s queue for up to 1.5 s.
+Old and new alternated on three cores of a shared host. No version was verified, and the rules were not measured one by one.
+
+| | Before | After | The first attempt, one run |
+|---|---|---|---|
+| False deaths | 16, 7, 16 | 1, 5, 1 | 12 |
+| Shard moves | 23, 17, 40 | 2, 6, 1 | 18 |
+| Nodes that asked to be set aside | 2, 3, 3 | 0, 0, 2 | 0 |
+| Results of link tests | 88, 50, 81 | 38, 34, 37 | 32 |
+| Versions | 9, 7, 9 | 11, 12, 10 | 9 |
+| Updates in them | 1,825, 1,669, 1,976 | 2,539, 2,671, 2,506 | 2,095 |
+| Abandoned attempts | 0, 0, 0 | 1, 0, 0 | 0 |
+
+- The first attempt took any silent failure domain for a lost site, but one queue silences all nodes of a host. It also missed that checkpoint timeouts move shards, and its signal lapsed once the throttling worked.
+- With queues of 20 ms, one job on links of 10 MB/s only slowed down, also before the change. It takes a deep queue to delay heartbeats.
+- The signal needs three late heartbeats, which took 15 to 35 s in the three runs whose logs I read. Until then nodes react as before.
+- Coordinators still test their links against congested aggregators. The two findings after the change were coordinators that called themselves `slow`, 4 s before the signal. They are not exempt after it either, because a slow leader of etcd makes all heartbeats late too.
+- A machine of two aggregators at 20 Mbit/s was set aside after 5.7 s, against 5.5 s (`benchmarks.placement`, one run each). The fault script `impaired.toml` had no violation.
+
 ## First contacts
 
 A full link loses the refusal of a handshake. So a phone that has had no reply for 60 s treats its second timeout in a row as a refusal, and waits for up to 120 s.

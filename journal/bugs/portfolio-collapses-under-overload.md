@@ -22,15 +22,17 @@ The control plane held: the coordinators had no election, and a version took 3.3
 
 | Cause | Evidence | State |
 |---|---|---|
-| A phone whose handshake is refused waits up to 120 s. One whose connection only times out, because the refusal is lost too, retries at once and then after up to 5, 10 and 20 s. | New connections of the small jobs' phone machines rose from about 500 to between 1,000 and 1,800 a second, while their arrivals were constant. | Open. A longer first delay would also idle the phones of a lost region, and needs all three clients. |
+| A phone whose handshake is refused waits up to 120 s. One whose connection only times out, because the refusal is lost too, retries at once and then after up to 5, 10 and 20 s. | New connections of the small jobs' phone machines rose from about 500 to between 1,000 and 1,800 a second, while their arrivals were constant. | **Fixed** in all three clients: a first contact's second timeout counts as a refusal. |
 | The phones' own tunnels then probably saturated. | All five rounds with no update belong to machines with three jobs, whose other CPU time was about one core. In `l20`, 191 phones were assigned at once, no byte of an upload was counted in 54 s, and about 100 got their refusal only at the end. | A limit of the test machines. These cohorts had not simply left. |
-| Heartbeats share the link with devices. | About 46 false deaths of aggregators moved 150 shards. Their uploads started again, and the new owners fetched those jobs' files. | Open |
-| Nodes compare themselves with the median, which random outages exceed. | 12 called themselves `flapping`, 7 `unreachable` and 2 `lossy`, under equal load. Each then reset its transfers. | Open. By the leader's counts, the upper quartile exceeded the median by one outage in 6 of the 12 cases, and equalled it in the rest. |
-| Every process of a full host tests its link. | 755 results of link tests. A test of loss opens 24 connections, and a test of the rate sends up to 40 MB/s. | Open |
+| Heartbeats share the link with devices. | About 46 false deaths of aggregators moved 150 shards. Their uploads started again, and the new owners fetched those jobs' files. | **Fixed:** an overload extends the timeouts that move shards. |
+| Nodes compare themselves with the median, which random outages exceed. | 12 called themselves `flapping`, 7 `unreachable` and 2 `lossy`, under equal load. Each then reset its transfers. | **Fixed:** an overload suspends or limits these findings. By the leader's counts, the upper quartile exceeded the median by one outage in 6 of the 12 cases, and equalled it in the rest. |
+| Every process of a full host tests its link. | 755 results of link tests. A test of loss opens 24 connections, and a test of the rate sends up to 40 MB/s. | **Fixed:** one process tests, and none in an overload. |
 | After a failover the leases are unknown, so a round without a quorum waits for its deadline. | `l7` waited 150 s with 475 of 1,000 updates. | As designed: it may not abandon updates that can still arrive. |
 | An aggregator that was set aside or replaced kept its last count of waiting members. That also disabled the detection of departures for the cohort. | Found by reading. The logs do not show the counts. | **Fixed:** the count expires after 30 s. |
-| All 24 jobs start together, and each keeps three cohorts prefetching. | The first 45 s had the highest traffic, and the first false deaths came after 15 s. | Open. Only `priority` delays a job, and only between rounds. |
+| All 24 jobs start together, and each keeps three cohorts prefetching. | The first 45 s had the highest traffic, and the first false deaths came after 15 s. | **Partly fixed:** in an overload each job invites one cohort ahead. The jobs still start together, before the overload is detected. |
+
+[The fixes](../overload-control.md) were measured only in network namespaces on one machine.
 
 **Next.** Put the selectors on machines of their own, give each phone machine one job, and start the jobs some seconds apart. That separates the product's limits from the tunnel's.
 
-**Test.** None in the suite. The command is in `benchmarks/portfolio/hosts.py`.
+**Test.** `tests/state_machine/test_overload.py` covers the servers' rules. The whole run's command is in `benchmarks/portfolio/hosts.py`.
