@@ -18,8 +18,24 @@ A counter in each of the 14 nodes showed about 160 requests a second, of which 5
 |---|---|
 | A request runs on for five timeouts, to keep its connection. Its caller still waits for one. | A connection must be established within one timeout, so no write is sent later than before. |
 | A round's record has the digest of its cohort, as the heads have that of the plan. One member serves such a value, without Raft and without a confirmation. | The digest comes from the snapshot. A missing or different value is read again linearizably. |
-| A transaction that writes a key that it compares is hedged after three times the mean duration, without the upper limit. | Heartbeats keep the limit, and move the node to another member. |
+| A transaction that writes a key that it compares is hedged after at most 1 s instead of 0.67 s. | Heartbeats keep their limit, and move the node to another member. |
 | A choice probes each member once, and again only those that were 20 ms faster. A node whose transactions take under 20 ms probes nothing. | A member must now win three trials, so noise causes fewer changes and scans. |
+
+**Wrong guess:** commits were first hedged without any upper limit. After a region's loss the mean duration is high, and that is when etcd drops forwarded proposals.
+A leader then waited for the whole timeout, and moved no shard for 3 s.
+
+## After the loss of a region
+
+With 24 jobs and the region of the leader cut off, the logs showed four more causes of delay.
+
+| Finding | Change |
+|---|---|
+| The election came about 1 s after the first coordinator had seen the leader's death. etcd's own election makes the leader's last heartbeat late, which is the sign of a [busy leader](bugs/busy-leader-is-deposed.md). | No election waits if every node of the leader's failure domain is silent, on several hosts. |
+| etcd's leadership followed the new leader after 2 s, and stalled all writes again while every job moved its shards. | It stays for 20 s after a coordinator's failure, unless its member is impaired or needs 0.25 s per commit. Comparing it with the new leader did not work: that one's measurement still included the lost region. |
+| A commit of the most distant region takes 0.3 s, and a read waited only 0.25 s for the watch. Its aggregators scanned up to six times in 10 s, their heartbeats waited for the scans, and they were declared dead five times in a minute. | A read waits for twice its own duration, between 0.25 and 0.75 s. |
+| A hedge can move a node to a member in another region. A commit is as fast there, so no choice moved it back, but the watch then crosses the regions. This was found by reading. | A probe is a round trip plus a transaction. |
+
+None of these was measured alone. [The runs](many-jobs-at-once.md) have their sum.
 
 ## Options that were not built
 

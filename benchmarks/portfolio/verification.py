@@ -10,11 +10,15 @@ from rookfl.client.http.transport import HttpTransport
 from rookfl.cluster.directory import ClusterDirectory
 from testkit.clusters import CORES, create_operator, verify_history
 
+# A process waits for several linearizable reads per version.
+_PROCESSES_PER_CORE = 3
+
 
 def verify_languages(directory, languages, timeout_seconds=900):
     """`unverified_jobs` has the reason for each job that failed or exceeded `timeout_seconds`."""
     deadline, version_count, reasons = time.monotonic() + timeout_seconds, 0, {}
-    with multiprocessing.get_context("forkserver").Pool(min(len(CORES), len(languages))) as pool:
+    process_count = min(_PROCESSES_PER_CORE * len(CORES), len(languages))
+    with multiprocessing.get_context("forkserver").Pool(process_count) as pool:
         results = {
             x.job_id: pool.apply_async(_verify_job, (directory, x.job_id)) for x in languages
         }

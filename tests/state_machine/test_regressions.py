@@ -1,13 +1,14 @@
 """Fixed schedules for faults that once stalled training (journal/faults-found.md)."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import reduction
 from rookfl.core.records.rounds import Phase
-from rookfl.core.rounds.nodes import get_node_name
+from rookfl.core.rounds.nodes import Node, get_node_name
 from rookfl.node.peers.fetching import fetch_content
 from rookfl.node.peers.tasks import GetCheckpoint, PutCheckpoint
 from rookfl.protocol.device import CheckIn, Pending
@@ -15,6 +16,7 @@ from rookfl.protocol.errors import UnavailableError
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
 from tests.state_machine.environment import (
     ETCD,
+    FAILURE_DOMAINS,
     NODE_TIMEOUT_SECONDS,
     Connection,
     decode_snapshot,
@@ -62,6 +64,24 @@ def test_leader_with_slow_commits_keeps_its_term(idle_seconds, timeout_count):
         await asyncio.sleep(idle_seconds)
         seconds = await measure_failover_seconds(environment)
         assert seconds < timeout_count * NODE_TIMEOUT_SECONDS + 1
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("is_site_lost", [False, True])
+def test_late_heartbeats_delay_no_election_after_the_loss_of_a_site(is_site_lost, monkeypatch):
+    monkeypatch.setattr(Node, "host", property(lambda node: node.name))
+    for index in range(3):
+        monkeypatch.setitem(FAILURE_DOMAINS, f"aggregator-{index}", f"coordinator-{index}")
+
+    async def check_cluster(environment):
+        await run_slow_commits(environment)
+        leader = get_leader_host(environment)
+        await leader.view.read()
+        if is_site_lost:
+            environment.hosts[leader.name.replace("coordinator", "aggregator")].process.pause()
+        seconds = await measure_failover_seconds(environment)
+        assert (seconds < NODE_TIMEOUT_SECONDS + 1) == is_site_lost
 
     run_scenario(check_cluster)
 
@@ -221,3 +241,25 @@ def test_leader_limits_the_checkpoint_bytes_that_it_fetches_at_once(monkeypatch)
     run_scenario(check_cluster)
     assert len(concurrent_counts) > 3
     assert set(concurrent_counts) == {1}
+
+
+@pytest.mark.parametrize(("lag_seconds", "is_replaced"), [(0.7, False), (2.0, True)])
+def test_distant_node_keeps_a_watch_that_lags_by_a_round_trip(lag_seconds, is_replaced):
+    async def check_cluster(environment):
+        host, run_transaction = environment.get_hosts("aggregator")[0], Connection.run_transaction
+
+        async def run_distant_transaction(connection, transaction):
+            reply = await run_transaction(connection, transaction)
+            await asyncio.sleep(0.3 if connection is host.view.store else 0)
+            return reply
+
+        def list_watches():
+            return [watch for watch in environment.watches if watch.name == host.name]
+
+        watches, environment.event_delays[host.name] = list_watches(), lag_seconds
+        with mock.patch.object(Connection, "run_transaction", run_distant_transaction):
+            await host.view.commit({}, {"state/test": 1})
+        await asyncio.sleep(0.1)
+        assert (list_watches() != watches) == is_replaced
+
+    run_scenario(check_cluster)

@@ -223,3 +223,26 @@ def test_etcd_leadership_moves_only_to_a_leader_that_sends_heartbeats(is_leader_
         assert has_moved != is_leader_killed
 
     run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("commit_seconds", [0.002, 0.5])
+def test_only_a_slow_member_hands_over_etcd_during_a_failover(commit_seconds, tmp_path):
+    async def check_cluster(environment):
+        await open_round(environment)
+        failed, hosts = get_leader(environment), environment.get_hosts("coordinator")
+        members = {host.name: mock.AsyncMock() for host in hosts}
+        for host, member in zip(hosts, members.values(), strict=True):
+            balancer = LeadershipBalancer(host.view, member, tmp_path)
+            host.process.spawn(balancer._move_etcd_leadership(member))
+        failed.process.kill()
+        await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+        leader = get_leader(environment)
+        [follower] = [host for host in hosts if host is not failed and host is not leader]
+        leader.view.status.health = NodeHealth(commit_seconds=0.002)
+        follower.view.status.health = NodeHealth(commit_seconds=commit_seconds)
+        await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+        assert members[follower.name].transfer_leadership.called == (commit_seconds == 0.5)
+        await asyncio.sleep(10 * NODE_TIMEOUT_SECONDS)
+        members[follower.name].transfer_leadership.assert_awaited_with(leader.name)
+
+    run_scenario(check_cluster)

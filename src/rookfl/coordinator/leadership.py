@@ -32,6 +32,10 @@ _SAMPLE_COUNT = 11
 _MIN_TENURE_SECONDS = 5.0
 _MAX_TENURE_SECONDS = 600.0
 _ETCD_RETRY_SECONDS = 5.0
+# After a coordinator's failure, every job commits. A transfer would stall etcd a second time.
+_FAILOVER_SECONDS = 20.0
+# Above the round trips between regions. A slower member hands over during a failover too.
+_SLOW_COMMIT_SECONDS = 0.25
 # In multiples of node_timeout_seconds. The peers need this time to report that they are slow too.
 _RESIGNATION_DELAY_FACTOR = 2
 
@@ -136,18 +140,21 @@ class LeadershipBalancer:
 
     async def _move_etcd_leadership(self, member: EtcdMember) -> None:
         """The leader's transactions then take one round trip between coordinators, and not two."""
-        view = self._view
+        view, snapshot, failed_at = self._view, self._view.snapshot, -math.inf
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)
-            healths, instance = (
-                view.snapshot.get_healths("coordinator"),
-                view.snapshot.leader.instance,
-            )
+            previous, snapshot = snapshot, view.snapshot
+            if previous.get_ready_nodes("coordinator").keys() - snapshot.live_nodes.keys():
+                failed_at = self._loop.time()
+            healths, instance = snapshot.get_healths("coordinator"), snapshot.leader.instance
             own, leader = healths.get(view.node.instance), healths.get(instance or "")
             if not (instance and own and leader) or instance == view.node.instance:
                 continue
             # A leader that has just started has no measurement, and its member may lag.
             if leader.commit_seconds is None or leadership.find_better_leader(leader, healths):
+                continue
+            is_slow = own.impairment or (own.commit_seconds or 0.0) > _SLOW_COMMIT_SECONDS
+            if self._loop.time() < failed_at + _FAILOVER_SECONDS and not is_slow:
                 continue
             try:
                 if not (

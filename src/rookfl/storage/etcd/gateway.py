@@ -213,10 +213,9 @@ class EtcdStore(MetadataStore):
             return reply
 
         # A second copy of a commit fails its comparison, which every node must then confirm.
-        # Heartbeats and reads are hedged even if etcd is always slow, and find another member.
-        hedge_seconds = _HEDGE_FACTOR * self._mean_transaction_seconds
-        if transaction.expected.keys().isdisjoint(transaction.puts):
-            hedge_seconds = min(hedge_seconds, self._timeout_seconds / 3)
+        is_commit = not transaction.expected.keys().isdisjoint(transaction.puts)
+        max_seconds = self._timeout_seconds / (2 if is_commit else 3)
+        hedge_seconds = min(_HEDGE_FACTOR * self._mean_transaction_seconds, max_seconds)
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 # A member silently drops a proposal that it forwarded to a dead Raft leader.
@@ -298,13 +297,17 @@ class EtcdStore(MetadataStore):
         return urlsplit(endpoint).hostname in self._avoided_hosts
 
     async def _measure_latency(self, index: int) -> float:
-        """Return the seconds of a transaction, or infinity."""
+        """Return the seconds of a round trip and a transaction, or infinity.
+
+        A member at the node's site commits as soon as etcd's leader, but its watch is faster.
+        """
         if not self._is_avoided(index):
             with contextlib.suppress(UnavailableError):
                 # This opens the connection, without a Raft entry.
                 await self._read_local_value(index, _ABSENT_KEY)
                 body = self._encode_transaction(Transaction(_ABSENT_KEY))
                 started_at = asyncio.get_running_loop().time()
+                await self._read_local_value(index, _ABSENT_KEY)
                 await self._post_request(index, "txn", body)
                 return asyncio.get_running_loop().time() - started_at
         return math.inf

@@ -46,6 +46,8 @@ _LONG_LIVED_PREFIXES = (
     records.LEADER_KEY,
 )
 _MIN_TRANSACTIONS_PER_SCAN = 40
+# The node's next heartbeat waits for the watch.
+_MAX_WATCH_TIMEOUT_FACTOR = 3
 
 # By key. None is a deletion. A value may equal the previous one.
 Changes = dict[str, bytes | None]
@@ -100,8 +102,9 @@ class StateReplica:
                 async with self._scan_lock:
                     return await self._scan_state(writes, snapshot)
             scan_count, base_revision = self._scan_count, self._revision
+            started_at = asyncio.get_running_loop().time()
             reply = await self._store.run_transaction(self._add_reads(writes, heartbeat_names))
-            if can_follow and await self._wait_for_watch(reply, base_revision):
+            if can_follow and await self._wait_for_watch(reply, base_revision, started_at):
                 return Outcome(self._apply_reply(reply, heartbeat_names is None), reply.is_applied)
             async with self._scan_lock:
                 is_covered = reply.origin == self._origin and reply.revision <= self._scan_revision
@@ -226,7 +229,7 @@ class StateReplica:
         ranges.append(KeyRange(SEQUENCE_KEY, SEQUENCE_KEY + "\0", 0, self._revision + 1))
         return dataclasses.replace(writes, read_keys=ranges)
 
-    async def _wait_for_watch(self, reply: Reply, base_revision: int) -> bool:
+    async def _wait_for_watch(self, reply: Reply, base_revision: int, started_at: float) -> bool:
         """Return whether the watched keys have reached `reply`, and no scan is running."""
         if reply.origin != self._origin or reply.revision < base_revision:
             return False
@@ -235,8 +238,17 @@ class StateReplica:
             self._progress.notify()
         scope = self._watch_scope
         revision = max((e.revision for e in reply.entries if e.key == SEQUENCE_KEY), default=0)
+        # A scan and a new watch take several round trips. With a fixed timeout, the next read of a
+        # distant node would end that watch too.
+        min_seconds, seconds = (
+            self._watch_timeout_seconds,
+            asyncio.get_running_loop().time() - started_at,
+        )
+        timeout_seconds = min(
+            max(min_seconds, 2 * seconds), _MAX_WATCH_TIMEOUT_FACTOR * min_seconds
+        )
         try:
-            async with asyncio.timeout(self._watch_timeout_seconds):
+            async with asyncio.timeout(timeout_seconds):
                 while scope is self._watch_scope and not self._needs_scan:
                     if self._revision >= revision and not self._scan_lock.locked():
                         return True
