@@ -49,8 +49,8 @@ aggregator:
 
 selector:
   # They keep a storm of first check-ins off the aggregators (docs/admission.md).
-  replicas: 0
-  # Required with replicas: the apps' entry URL. All selectors share it and one Service.
+  replicas: 2
+  # Required unless `replicas` is 0: the apps' entry URL. All selectors share it and one Service.
   url: ""
   serviceType: LoadBalancer
   serviceAnnotations: {}

@@ -26,6 +26,18 @@ def test_one_aggregator_is_refused():
     assert b"at least 2 URLs" in subprocess.run(command, capture_output=True).stderr
 
 
+def test_default_selectors_require_an_entry_url():
+    command = [
+        "helm",
+        "template",
+        *(item for item in CHART_ARGUMENTS if "selector" not in str(item)),
+    ]
+    assert b"selector.url" in subprocess.run(command, capture_output=True).stderr
+    output = subprocess.check_output([*command, "--set=selector.url=https://fl.test"])
+    assert output.count(b"[selectors.") == 2
+    assert b"[selectors." not in subprocess.check_output([*command, "--set=selector.replicas=0"])
+
+
 @pytest.mark.parametrize("name", ["a" * 41, "keyboard.eu", "1st"])
 def test_release_name_that_kubernetes_would_refuse_is_refused(name):
     result = subprocess.run(["helm", "template", name, *CHART_ARGUMENTS], capture_output=True)

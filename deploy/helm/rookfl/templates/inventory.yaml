@@ -33,7 +33,7 @@ data:
     {{- if eq $role "aggregator" }}
     settings.listener.url = {{ index $.Values.aggregator.urls $index | quote }}
     {{- else if eq $role "selector" }}
-    settings.listener.url = {{ required "selector.url is required" $.Values.selector.url | quote }}
+    settings.listener.url = {{ required "selector.url, the entry URL of the apps, is required unless selector.replicas is 0" $.Values.selector.url | quote }}
     {{- end }}
     {{- if and (ne $role "coordinator") (get $.Values $role).tlsSecretName }}
     settings.tls = { certificate_file = "../public/tls.crt", key_file = "../public/tls.key" }
