@@ -35,9 +35,21 @@ A figure is a process's whole CPU time over its requests. `benchmarks.production
 simulator-cost.md had rejected the last one, because it delays an assignment by 6 ms on average. A saturated process delays it by seconds.
 The delay counts against the product, and no phone's link changed.
 
-**Short downloads now delay check-ins,** because their first turn is in the same queue. While 450 loopback connections repeated a download of 240 KB over TLS, a check-in on a new connection
-took a median of 600 and 100 ms in two runs on a busy machine, against 29 and 51 ms at d4def0b. With 4 MB it took 44 and 48 ms, against 27 and 35. None failed, and the longest took 0.76 s.
-A shorter first turn would bound that, but the wait for the second would then lower the speed that a device measures. It was not tried.
+### Downloads in the request queue
+
+Short downloads then delayed check-ins, because their first turn is in the same queue. `python -m experiments.download_flood 240000` times a check-in on a new
+TLS connection while 450 connections repeat a download. The machine was busy.
+
+| While requests have a backlog, a download's head waits among the transfers | Median ms | Downloads a second |
+|---|---|---|
+| Always, also without a backlog (d4def0b, one run) | 9 | 4,572 |
+| Never | 323, 302, 264 | 5,568, 5,962, 7,121 |
+| Always | 27, 23 | 4,587, 5,070 |
+| After 10 ms of backlog; after 30 ms | 44, 48; 73, 70 | 4,846 to 5,112 |
+| **If the connection's last response was a download too,** alternated with "never" | 27, 20, 18 | 4,683, 6,052, 6,564 |
+
+A cohort's opening is a backlog too, and requests may go first for half a second. So the third and fourth rows could delay the round's own downloads, which was not measured.
+Those follow a check-in. A download that follows a check-in or a handshake adds about as much work to the queue as they did, so only consecutive ones can fill it.
 
 ## Tried or considered, and left out
 

@@ -63,6 +63,7 @@ class Stream:
         # Whether the head of a chunked response has been sent, which `send_last_chunk` must end.
         self.has_sent_keepalive = False
         self._sent_prefix_size = 0
+        self._is_last_response_long = False
         self._connection = connection
         self._descriptor = connection.fileno()
         self._scheduler = scheduler
@@ -179,10 +180,15 @@ class Stream:
 
     async def send(self, head: bytes, body: bytes | memoryview = b"") -> None:
         head, self._sent_prefix_size = head[self._sent_prefix_size :], 0
-        if len(body) <= _SHORT_BODY_SIZE:
+        is_repeated = self._is_last_response_long
+        self._is_last_response_long = len(body) > _SHORT_BODY_SIZE
+        if not self._is_last_response_long:
             await self._write_all(memoryview(head + body))
-        else:
-            await self._send_long_response(head, body)
+            return
+        if is_repeated and self._scheduler.requests.backlogged_at is not None:
+            # The first turns of consecutive downloads could fill the request queue.
+            self.start_transfer()
+        await self._send_long_response(head, body)
 
     def send_keepalive(self, head: bytes = b"") -> None:
         """Write a chunk of white space, after `head` if it is the first. The task is waiting."""

@@ -10,6 +10,7 @@ import ssl
 import subprocess
 import threading
 import time
+from http import HTTPStatus
 from unittest import mock
 
 import pytest
@@ -18,6 +19,7 @@ from rookfl.client.http.transport import HandshakeClosedError, HttpTransport, Re
 from rookfl.http_server import acceptor, handshakes
 from rookfl.http_server import server as server_module
 from rookfl.http_server.connections import MAX_COUNT_PER_DEVICE
+from rookfl.http_server.messages import Response
 from rookfl.http_server.scheduler import Scheduler
 from rookfl.http_server.tls import TlsStream
 from rookfl.node.config import TlsConfig
@@ -373,6 +375,26 @@ async def test_requests_go_first_for_half_a_second_after_transfers_were_idle(mon
                 await asyncio.sleep(0)
     assert turns.index("transfers") == pytest.approx(500, abs=5)
     assert turns[500:].count("transfers") == pytest.approx(1000, abs=5)
+
+
+@pytest.mark.parametrize("has_backlog", [False, True])
+async def test_only_consecutive_downloads_leave_a_backlogged_request_queue(has_backlog):
+    transfer_flags = []
+
+    async def send_body(request):
+        stream = request.connection.stream
+        stream._scheduler.requests.backlogged_at = time.monotonic() if has_backlog else None
+
+        def record_queue():
+            transfer_flags.append(stream._queue is stream._scheduler.transfers)
+
+        return Response(HTTPStatus.OK, {}, bytes(int(request.path[1:])), record_queue)
+
+    async with start_server(send_body) as server:
+        client = await server.connect()
+        for size in (20_000, 20_000, 100, 20_000):
+            assert (await send_request(client, f"/{size}"))[2] == bytes(size)
+    assert transfer_flags == [False, has_backlog, False, False]
 
 
 async def test_busy_server_polls_on_a_timer_and_stops_when_it_is_idle(monkeypatch):
