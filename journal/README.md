@@ -221,7 +221,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
-- [fine-tuned-transformer-lost-accuracy](bugs/fine-tuned-transformer-lost-accuracy.md): A fine-tuned transformer ends 0.8 points lower than with the first optimizer of format 6
+- [fine-tuned-transformer-lost-accuracy](bugs/fine-tuned-transformer-lost-accuracy.md): The rule for biased deltas slows a transformer that is fine-tuned with SGD
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): 24 jobs publish almost nothing on saturated machines
 

@@ -11,7 +11,7 @@ A step's predicted decrease is its inner product with its mean delta, times the 
 Each tensor keeps their maximum, and their moving sum (factor 0.95) over the steps at the scheduled rate. While the sum exceeds 4 times the maximum, the tensor has format 5's bounds:
 no value's step, and no step's norm, exceeds 10 × √(update count) times the delta. The sum does not decay meanwhile, so only overshoots or a new maximum lift the bounds again.
 
-A false alarm therefore costs only what format 6 gained. A job that starts at chance level is exempt, as in format 5. The rule needs no reported metric.
+A [false alarm](bugs/fine-tuned-transformer-lost-accuracy.md) therefore costs only what format 6 gained. A job that starts at chance level is exempt, as in format 5. The rule needs no reported metric.
 
 ## Results
 
