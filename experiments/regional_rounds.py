@@ -27,7 +27,16 @@ from testkit.network import enter_private_namespaces
 _TIMEOUT_SECONDS = 280
 
 
-async def run_job(cluster, cohort_size, version_count, time_scale):
+async def disconnect_region(cluster, region, round_id):
+    """Cut `region` off for good, as soon as the leader has logged the close of `round_id`."""
+    paths = [cluster.directory / name / LOG_FILE for name in cluster.node_names]
+    text = f"round {round_id} is draining"
+    while not any(text in path.read_text() for path in paths):  # noqa: ASYNC110
+        await asyncio.sleep(0.02)
+    cluster.set_region_connected(region, False)
+
+
+async def run_job(cluster, cohort_size, version_count, time_scale, lost_region):
     """The quorum is half of the cohort, as in the main job."""
     config = JobConfig(
         cohort_size=cohort_size, check_in_period_seconds=0, selection_window_seconds=1
@@ -47,6 +56,8 @@ async def run_job(cluster, cohort_size, version_count, time_scale):
         operator = create_operator(cluster, transport)
         await operator.create_job(JOB_ID, config, encode_tensors(create_model("large", 1)))
         phones = tasks.create_task(Simulation(scenario, target, 2).run())
+        if lost_region is not None:
+            await disconnect_region(cluster, lost_region, version_count // 2 + 1)
         while (await operator.get_job(JOB_ID)).latest.version < version_count:  # noqa: ASYNC110
             await asyncio.sleep(1)
         await asyncio.sleep(2)
@@ -61,12 +72,13 @@ def run_experiment(
     version_count: int = 8,
     time_scale: float = 2.0,
     mtu: int = 1500,
+    lost_region: int | None = None,
 ):
     enter_private_namespaces()
     cluster = RegionalCluster(output_directory, aggregator_count, 0)
     cluster._network.set_mtu(mtu)
     with cluster:
-        asyncio.run(run_job(cluster, cohort_size, version_count, time_scale))
+        asyncio.run(run_job(cluster, cohort_size, version_count, time_scale, lost_region))
     summarize_logs(list(output_directory.glob(f"*/{LOG_FILE}")))
 
 
