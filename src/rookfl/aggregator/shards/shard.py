@@ -45,7 +45,8 @@ logger = logging.getLogger(__name__)
 
 # The slices of the last checkpoint get the link first. Its replica is needed only for the seal.
 _MIN_DEFERRED_SIZE = 2**20
-_MAX_DEFERRAL_SECONDS = 0.5
+# The watch can show the close before the leader's request for the checkpoint has arrived.
+_MIN_DEFERRAL_SECONDS, _MAX_DEFERRAL_SECONDS = 0.1, 0.5
 _SLICE_TIMEOUT_SECONDS = 1.0
 
 Result = TypeVar("Result")
@@ -432,7 +433,8 @@ class Shard:
 
         async def replicate_in_turn() -> list[str]:
             if self._is_draining and len(content) > _MIN_DEFERRED_SIZE:
-                await asyncio.sleep(min(self._commit_seconds / 3, _MAX_DEFERRAL_SECONDS))
+                seconds = max(self._commit_seconds / 3, _MIN_DEFERRAL_SECONDS)
+                await asyncio.sleep(min(seconds, _MAX_DEFERRAL_SECONDS))
                 if self._described_digest == head.digest:
                     await self._checkpoints.wait_for_slices(
                         checkpoint.digest, self._value_count, _SLICE_TIMEOUT_SECONDS
