@@ -17,15 +17,17 @@ from rookfl.core.optimizers.adaptive import (
     Direction,
     StepComputation,
     compute_norm,
-    compute_row_factor,
-    compute_scale,
-    compute_width_factor,
     quantize_tensor,
 )
 from rookfl.core.optimizers.averaging import Averaging
 from rookfl.core.optimizers.preconditioner import TINY
 from rookfl.core.optimizers.rate_control import Measurements, RateState
 from rookfl.core.optimizers.step_bounds import compute_decay_factors
+from rookfl.core.optimizers.step_scales import (
+    compute_row_factor,
+    compute_scale,
+    compute_width_factor,
+)
 from rookfl.core.optimizers.whitened import is_model_trained
 from rookfl.core.optimizers.whitening import Matrix
 from rookfl.core.settings.optimizer import AdaptiveConfig
