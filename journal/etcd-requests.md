@@ -30,7 +30,7 @@ With 24 jobs and the region of the leader cut off, the logs showed four more cau
 
 | Finding | Change |
 |---|---|
-| The election came about 1 s after the first coordinator had seen the leader's death. etcd's own election makes the leader's last heartbeat late, which is the sign of a [busy leader](bugs/busy-leader-is-deposed.md). | No election waits if every node of the leader's failure domain is silent, on several hosts. |
+| The election came about 1 s after the first coordinator had seen the leader's death. etcd's own election makes the leader's last heartbeat late, which is the sign of a [busy leader](bugs/busy-leader-is-deposed.md). | No election waits if a failure domain of several hosts has gone silent since the leader's last heartbeat. The first version checked the leader's own domain and had no effect, because coordinators have none. |
 | etcd's leadership followed the new leader after 2 s, and stalled all writes again while every job moved its shards. | It stays for 20 s after a coordinator's failure, unless its member is impaired or needs 0.25 s per commit. Comparing it with the new leader did not work: that one's measurement still included the lost region. |
 | A commit of the most distant region takes 0.3 s, and a read waited only 0.25 s for the watch. Its aggregators scanned up to six times in 10 s, their heartbeats waited for the scans, and they were declared dead five times in a minute. | A read waits for twice its own duration, between 0.25 and 0.75 s. |
 | A hedge can move a node to a member in another region. A commit is as fast there, so no choice moved it back, but the watch then crosses the regions. This was found by reading. | A probe is a round trip plus a transaction. |

@@ -71,15 +71,16 @@ def test_leader_with_slow_commits_keeps_its_term(idle_seconds, timeout_count):
 @pytest.mark.parametrize("is_site_lost", [False, True])
 def test_late_heartbeats_delay_no_election_after_the_loss_of_a_site(is_site_lost, monkeypatch):
     monkeypatch.setattr(Node, "host", property(lambda node: node.name))
-    for index in range(3):
-        monkeypatch.setitem(FAILURE_DOMAINS, f"aggregator-{index}", f"coordinator-{index}")
+    site_names = "aggregator-0", "aggregator-1"
+    for name in site_names:
+        monkeypatch.setitem(FAILURE_DOMAINS, name, "site")
 
     async def check_cluster(environment):
         await run_slow_commits(environment)
         leader = get_leader_host(environment)
         await leader.view.read()
-        if is_site_lost:
-            environment.hosts[leader.name.replace("coordinator", "aggregator")].process.pause()
+        for name in site_names if is_site_lost else site_names[:1]:
+            environment.hosts[name].process.pause()
         seconds = await measure_failover_seconds(environment)
         assert (seconds < NODE_TIMEOUT_SECONDS + 1) == is_site_lost
 

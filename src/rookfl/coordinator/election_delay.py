@@ -2,10 +2,10 @@
 
 import asyncio
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 
-from rookfl.core.rounds.nodes import Heartbeat, Node, get_node_name
+from rookfl.core.rounds.nodes import Heartbeat, get_node_name
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.node.reachability import send_probe
 from rookfl.storage.state.snapshot import Snapshot
@@ -40,7 +40,9 @@ class ElectionDelay:
         self._late_times = deque([-math.inf] * _LATE_COUNT, maxlen=_LATE_COUNT)
         self._observed_at = self._changed_at = -math.inf
         self._dead_since = math.inf
-        self._is_site_silent = False
+        # The snapshot in which `_heartbeat` first appeared.
+        self._heartbeat_snapshot = view.snapshot
+        self._is_site_lost = False
         # One request to the silent leader. It fails at once if the leader's process has exited.
         self._probe_task: asyncio.Task[None] | None = None
         view.events.listeners.append(self._observe_snapshot)
@@ -50,7 +52,7 @@ class ElectionDelay:
         is_often_late = now < self._late_times[0] + _WINDOW_FACTOR * self._timeout_seconds
         return (
             self._heartbeat is not None
-            and not self._is_site_silent
+            and not self._is_site_lost
             and not (self._probe_task and has_failed(self._probe_task))
             and (self._is_heartbeat_late or is_often_late)
             and self._dead_since <= now < self._dead_since + _DELAY_FACTOR * self._timeout_seconds
@@ -68,6 +70,7 @@ class ElectionDelay:
             is_same_leader = self._heartbeat is not None and self._heartbeat.instance == instance
             self._is_heartbeat_late = is_late and is_same_leader and heartbeat is not None
             self._heartbeat, self._changed_at, self._dead_since = heartbeat, now, math.inf
+            self._heartbeat_snapshot = snapshot
             if self._is_heartbeat_late:
                 self._late_times.append(now)
             if self._probe_task:
@@ -76,14 +79,18 @@ class ElectionDelay:
         if instance not in snapshot.live_nodes:
             self._dead_since = min(self._dead_since, now)
             node = snapshot.nodes.get(get_node_name(instance))
-            self._is_site_silent = node is not None and _is_site_silent(snapshot, node)
+            self._is_site_lost = _has_lost_site(self._heartbeat_snapshot, snapshot)
             if node and self._probe_task is None and self.is_active():
                 self._probe_task = start_task(send_probe(self._transport, node))
         self._observed_at = now
 
 
-def _is_site_silent(snapshot: Snapshot, leader: Node) -> bool:
-    """The leader's own load silences no other host. A site's loss delays etcd's heartbeats too."""
-    nodes = [n for n in snapshot.nodes.values() if n.failure_domain == leader.failure_domain]
-    has_other_host = any(node.host != leader.host for node in nodes)
-    return has_other_host and not any(node.instance in snapshot.live_nodes for node in nodes)
+def _has_lost_site(before: Snapshot, after: Snapshot) -> bool:
+    """Return whether a failure domain of several hosts has gone silent. No leader's load does that.
+
+    Coordinators have no failure domain, so the site need not be the leader's.
+    """
+    live_domains = {node.failure_domain for node in after.live_check_in_nodes.values()}
+    hosts = {(node.failure_domain, node.host) for node in before.live_check_in_nodes.values()}
+    host_counts = Counter(domain for domain, _ in hosts if domain not in live_domains)
+    return any(count > 1 for count in host_counts.values())
