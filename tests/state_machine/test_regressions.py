@@ -71,7 +71,7 @@ def test_leader_with_slow_commits_keeps_its_term(idle_seconds, timeout_count):
 @pytest.mark.parametrize("is_site_lost", [False, True])
 def test_late_heartbeats_delay_no_election_after_the_loss_of_a_site(is_site_lost, monkeypatch):
     monkeypatch.setattr(Node, "host", property(lambda node: node.name))
-    site_names = "aggregator-0", "aggregator-1"
+    site_names = "aggregator-1", "aggregator-2"
     for name in site_names:
         monkeypatch.setitem(FAILURE_DOMAINS, name, "site")
 
