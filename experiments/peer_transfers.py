@@ -100,7 +100,6 @@ def run_experiment(
     separate_pools: bool = True,
     large_window: bool = True,
     mtu: int = 1500,
-    congestion_control: str = "bbr",
     round_count: int = 12,
 ):
     enter_private_namespaces()
@@ -111,8 +110,6 @@ def run_experiment(
     settings = time.time() + 6, round_count, separate_pools, large_window
     for region in range(3):
         prefix = network.get_command_prefix(str(region))
-        setting = f"net.ipv4.tcp_congestion_control={congestion_control}"
-        subprocess.run([*prefix, "sysctl", "-q", setting], check=True)
         command = [sys.executable, "-m", __spec__.name, "--region", json.dumps([region, *settings])]
         processes.append(subprocess.Popen([*prefix, *command], stdout=subprocess.PIPE))
     seconds = list(map(max, *(json.loads(process.communicate()[0]) for process in processes)))

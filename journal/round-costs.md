@@ -19,7 +19,7 @@ The close's log line now has the ages until which the round lacked its quorum an
 
 **Not built: closing on received counts.** The quorum's commit still ends 1.2 to 1.9 s after 93% have uploaded, and the sum then moves the same bytes again.
 One last checkpoint could go to the replica and the coordinators at once. But a region that fails in that second would take the quorum along, and a closed shard cannot accept its phones again.
-That needs a round that reopens, with refusals that are not final until the publication. It is the largest remaining gain.
+That needs a round that reopens, with refusals that are not final until the publication. It was [built later](regional-rounds.md).
 
 ## From the close to the next assignment
 
@@ -32,7 +32,7 @@ A TCP connection restarts its congestion window after a pause, so 10 MB took fiv
 | Close to the next opening | 3.6 | 2.5 | 0.7 | |
 | Opening to the farthest region's first assignment | 0.71 | 0.39 | 0.15 | The staged model has 16 parts instead of one per aggregator. |
 
-The leader's region differed between the runs. **The sum is still three times its floor, and I did not find out why:** it took as long in rounds whose replication had mostly ended.
+The leader's region differed between the runs. **The sum is still three times its floor, and I [found out why](peer-transfers.md) only later:** it took as long in rounds whose replication had mostly ended.
 Each aggregator encrypts and decrypts 20 MB for it on an event loop that is half busy. Ten fewer fixed-point bits would save a quarter of that, but small gradients were not checked.
 
 With 32 MB, two coordinators and three aggregators on four busy cores, three gaps took 3.2 to 3.6 s: sum 0.4 to 0.7, optimizer 2.2, store 0.3 to 0.6. **The goal of 2 s is missed** there, and so is 1.5 s across regions.
