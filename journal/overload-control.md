@@ -65,3 +65,16 @@ The first timeout still leads to another entry URL at once. With connections tha
 - Waiting for a third timeout would keep most of the amplification. The price of the second: while one of three sites is silent, up to a ninth of the first contacts try it twice and wait. Members never do.
 - The JavaScript client tried the entry URLs in the app's order, in which neighbors often share a site. It now shuffles them, as the others do.
 - A simulated phone inherited the backoff of the one that it replaced, which no real phone could know. It now starts without one.
+
+## Coordinators
+
+In [the fifth run](time-breakdown.md#the-fifth-run-the-coordinators-pass-the-jobs-around) the aggregators held, and the same feedback appeared among the coordinators. Their loops ran for about 60% of the time, and heartbeats were late in bursts.
+One that was late got no job for 30 s, so its jobs went to the few that were not, which then became late. They called themselves `flapping` 14 times, and one led all 23 jobs.
+
+| Change | Why |
+|---|---|
+| The exclusions apply only while a majority of the coordinators remains. Otherwise every live one leads jobs. | A commit waits for a majority anyway. A cap on each one's load would need a second threshold, and a rule for failed leaders. |
+| While most coordinators are congested, their late heartbeats are no outages, and they test no link. | As for aggregators. A slow leader still hands over by its commit time. |
+| Meanwhile only a majority derives a version, also after a late follower. | There were 4.1 derivations per version instead of 3, because someone was always late. |
+
+The three were measured only together.

@@ -179,3 +179,20 @@ The third run never reached the loss of a region, and its nine machines lacked b
 The portfolio needs about 45 cores at a third of its size, so one machine cannot tell: **do 24 full-size jobs publish, what does a region's loss cost them, and what is the main job's time to target beside the others?**
 One tunnel carries about 300 MB/s and a round of all jobs has 55 GB, so the smallest cluster for rounds near 10 s has 18 aggregator machines. They get 6 cores, and the selectors get nine machines of 4.
 That is twice the target's 72 cores. The main job trains on 14 machines as before, and 22 of 4 cores simulate the other jobs' phones.
+
+## The fifth run: the coordinators pass the jobs around
+
+One run at 6843ffa2 had 24 jobs that started 3 s apart, and 2.45 million new phones. The region with most leaders was cut off after 394 s. It is invalid, since simulators of the small jobs were saturated.
+A first start was lost to my own setup, which lacked etcd's binary.
+
+| | |
+|---|---|
+| Versions in 520 s; abandoned attempts | About 300; 3, of which 2 followed the loss |
+| Verified | The 84 versions of the eight largest other jobs. The rest were not reached within 120 s. |
+| Seconds per round, of 6,000, 2,000 and 600 invited | 42 to 47, 26 to 52, and 18 to 37 |
+| The main job | 10 versions and 51.9% in 428 s, so about four times its round alone. It did not reach the target. |
+| The region's loss | Every job published again. Nine had three more versions in time, with delays of 9 to 47 s. All stalled together for 50 s, while the three remaining coordinators lost etcd in turn. |
+| An aggregator; a selector; a coordinator | 60% to 107% of a core and up to 1.8 GB; 70%; 1.5 cores and 3 GB |
+| Medians of a sum, a step, the store and a commit | 1.9, 0.8, 1.3 and 0.7 s, and twice to four times that at the 90th percentile |
+
+So it slows down, and no longer collapses. The leaderships moved 101 times, and [gathered on one coordinator](overload-control.md#coordinators).

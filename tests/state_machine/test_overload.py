@@ -101,6 +101,23 @@ def test_late_heartbeats_on_most_busy_links_cause_no_death_and_no_flapping(
     run_machines(check_cluster)
 
 
+@pytest.mark.parametrize(("congested_count", "expected"), [(1, "flapping"), (2, None)])
+def test_late_coordinator_is_not_flapping_while_most_are_congested(
+    monkeypatch, congested_count, expected
+):
+    async def check_cluster(environment):
+        hosts = environment.get_hosts("coordinator")
+        start_monitors(environment.hosts.values(), monkeypatch, 2 * MIN_LINK_RATE)
+        await asyncio.sleep(10)
+        for _ in range(3):
+            await delay_heartbeats(hosts[:congested_count], 0.6 * NODE_TIMEOUT_SECONDS)
+        for _ in range(4):
+            await delay_heartbeats(hosts[:1], 2 * NODE_TIMEOUT_SECONDS)
+        assert hosts[0].view.status.health.impairment == expected
+
+    run_machines(check_cluster)
+
+
 @pytest.mark.parametrize("aggregator_count", [6, 24])
 @pytest.mark.parametrize(
     ("names", "timeout_factor"),

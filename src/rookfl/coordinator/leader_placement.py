@@ -102,11 +102,13 @@ class LeaderPlacement:
             if is_slow or self._has_failed(snapshot, node.instance):
                 excluded[node.instance] = now + _BACKOFF_FACTOR * self._view.timeout_seconds
         self._excluded_until = excluded
-        return [
+        instances = [
             instance
             for instance, node in ready_nodes.items()
-            if instance not in excluded and not snapshot.heartbeats[node.name].is_compiling
+            if not snapshot.heartbeats[node.name].is_compiling
+            and not self._has_failed(snapshot, instance)
         ]
+        return job_leaders.select_candidates(instances, excluded, len(snapshot.get_coordinators()))
 
 
 def _get_instance(name: str, snapshot: Snapshot) -> str | None:

@@ -180,7 +180,9 @@ class BlobReplicator:
             return msgspec.msgpack.decode(reply, type=StoredVersion)
 
         urls, names = self._coordinator_urls, self._rank_names(job)
-        if asyncio.get_running_loop().time() > self._late_at + _LATENESS_SECONDS:
+        is_late = asyncio.get_running_loop().time() <= self._late_at + _LATENESS_SECONDS
+        # If most coordinators are late, more derivations would only delay them further.
+        if not is_late or self._view.snapshot.are_coordinators_overloaded:
             names = names[: len(names) // 2 + 1]
         return {name: start_task(request_derivation(urls[name])) for name in names[1:]}
 

@@ -41,6 +41,18 @@ def is_movable(job: Job, now: float) -> bool:
     return active.phase is Phase.OPEN and now < active.phase_started_at + _MAX_MOVABLE_AGE_SECONDS
 
 
+def select_candidates(
+    instances: Sequence[str], excluded: Collection[str], coordinator_count: int
+) -> list[str]:
+    """Return the `instances` that should lead jobs. `excluded` ones were recently slow or silent.
+
+    Every commit waits for a majority, so a minority would lead no faster. With every job it would
+    become slow itself, and pass them all on (journal/overload-control.md).
+    """
+    healthy = [instance for instance in instances if instance not in excluded]
+    return healthy if 2 * len(healthy) > coordinator_count else list(instances)
+
+
 def plan_moves(
     jobs: Sequence[LedJob],
     cluster_leader: str,

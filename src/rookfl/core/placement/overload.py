@@ -42,6 +42,6 @@ class CongestionDetector:
         return now < self._congested_at + _WINDOW_SECONDS
 
 
-def is_overloaded(aggregator_hosts: Collection[str], congested_hosts: Collection[str]) -> bool:
+def is_overloaded(hosts: Collection[str], congested_hosts: Collection[str]) -> bool:
     """With congestion on at most half of the hosts, the others can take over their work."""
-    return 2 * sum(host in congested_hosts for host in aggregator_hosts) > len(aggregator_hosts)
+    return 2 * sum(host in congested_hosts for host in hosts) > len(hosts)

@@ -98,7 +98,9 @@ class HealthMonitor:
 
     def _shares_overload(self) -> bool:
         """Return whether an overload explains late heartbeats and lost packets of this node."""
-        return self._view.node.role != "coordinator" and self._view.snapshot.is_overloaded
+        if self._view.node.role == "coordinator":
+            return self._view.snapshot.are_coordinators_overloaded
+        return self._view.snapshot.is_overloaded
 
     async def _report_health(self) -> None:
         view, history = self._view, self._history

@@ -1,7 +1,7 @@
 """One consistent read of the cluster's state."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from typing import TypeVar, cast
@@ -118,14 +118,23 @@ class Snapshot:
     @cached_property
     def is_overloaded(self) -> bool:
         """Whether most hosts with a live aggregator have a congested node."""
-        congested_hosts = {
-            node.host
-            for node in self.live_check_in_nodes.values()
-            if (health := self.heartbeats[node.name].health) and health.is_congested
-        }
+        congested_hosts = self._find_congested_hosts(self.live_check_in_nodes.values())
         return bool(congested_hosts) and overload.is_overloaded(
             {node.host for node in self.live_aggregators.values()}, congested_hosts
         )
+
+    @cached_property
+    def are_coordinators_overloaded(self) -> bool:
+        nodes = self.get_ready_nodes("coordinator").values()
+        hosts = {node.host for node in nodes}
+        return overload.is_overloaded(hosts, self._find_congested_hosts(nodes))
+
+    def _find_congested_hosts(self, nodes: Iterable[Node]) -> set[str]:
+        return {
+            node.host
+            for node in nodes
+            if (health := self.heartbeats[node.name].health) and health.is_congested
+        }
 
     def get_healths(self, role: Role) -> dict[str, NodeHealth]:
         """Return what the ready nodes have reported, with `get_impairment`, by instance."""

@@ -6,7 +6,13 @@ from collections import Counter
 import pytest
 
 from rookfl.core.config import JobConfig
-from rookfl.core.placement.job_leaders import LedJob, estimate_load, is_movable, plan_moves
+from rookfl.core.placement.job_leaders import (
+    LedJob,
+    estimate_load,
+    is_movable,
+    plan_moves,
+    select_candidates,
+)
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.transitions import create_job, invite_round
 
@@ -32,6 +38,14 @@ def test_moves_empty_the_other_coordinators_and_end_in_a_balance(seed):
     loads = [sum(job.load for job in jobs if job.leader == name) for name in ("a", *candidates)]
     assert max(loads) - min(loads) <= 1.5 * 3
     assert max(move_counts.values(), default=0) <= 2
+
+
+@pytest.mark.parametrize(
+    ("instances", "excluded", "expected"),
+    [("abcde", "de", "abc"), ("abcde", "cde", "abcde"), ("abc", "c", "abc"), ("abcd", "de", "abc")],
+)
+def test_jobs_never_gather_on_a_minority_of_five_coordinators(instances, excluded, expected):
+    assert select_candidates(instances, excluded, 5) == list(expected)
 
 
 def test_only_job_stays_with_the_cluster_leader():
