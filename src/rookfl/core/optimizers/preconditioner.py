@@ -8,7 +8,6 @@ import math
 from collections.abc import Callable
 
 import numpy as np
-from numpy.typing import NDArray
 
 from rookfl.core.optimizers.threads import map_in_threads, map_row_ranges, split_range
 from rookfl.core.optimizers.whitening import (
@@ -108,37 +107,6 @@ def compute_inverse_root(gram: Matrix, damping: float) -> Matrix:
 def compute_inverse(gram: Matrix, damping: float) -> Matrix:
     """Like `compute_inverse_root`, with the exponent -1."""
     return _normalize_multiplier(invert_with_identity(gram / damping), gram)
-
-
-@numba.njit(nogil=True, cache=True, error_model="numpy")
-def normalize_values(
-    values: Matrix,
-    samples: Matrix,
-    previous: NDArray[np.float32],
-    row_powers: NDArray[np.float32],
-    weight: float,
-    damping: float,
-) -> NDArray[np.float32]:
-    """Divide each of `values` by the damped root of the moving average of its squared sample.
-
-    Return `row_powers` with those averages appended, which `previous` has unless `weight` is 1.
-    `damping` is in units of their mean.
-    """
-    row_count, column_count = values.shape
-    powers, total = np.empty((row_count, 1 + column_count), np.float32), 0.0
-    for row in range(row_count):
-        powers[row, 0] = row_powers[row, 0]
-        for column in range(column_count):
-            power = weight * samples[row, column] * samples[row, column]
-            if weight < 1:
-                power += (1 - weight) * previous[row, 1 + column]
-            powers[row, 1 + column] = power
-            total += powers[row, 1 + column]
-    mean = total / values.size + TINY
-    for row in range(row_count):
-        for column in range(column_count):
-            values[row, column] /= math.sqrt(powers[row, 1 + column] / mean + damping)
-    return powers
 
 
 def advance_log_gain(log_gain: Matrix, correlation: Matrix, rate: float) -> Matrix:

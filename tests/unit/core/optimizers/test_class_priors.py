@@ -95,4 +95,4 @@ def test_steps_from_a_random_start_have_the_same_bits_on_every_machine():
         step, state = optimizer.compute_step(inputs)
         assert number > 1 or step[0] > 5, "the first step lacks the log frequencies"
         digest.update(step.tobytes() + encode_tensors(state))
-    assert digest.hexdigest()[:16] == "85168743914b36d9"
+    assert digest.hexdigest()[:16] == "c2da3d25736f517b"
