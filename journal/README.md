@@ -140,6 +140,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [event-batching](event-batching.md): The device listener polls on a timer
 - [process-memory](process-memory.md): Process memory: return what a round no longer needs
 - [admission](admission.md): Admission: two ready queues, handshakes on threads, thinned slots
+- [cpu-targets](cpu-targets.md): The CPU targets, against d4def0b and against their floors
 - [upload-stalls](upload-stalls.md): The last uploads of a round stalled on idle links
 - [job-aggregators](job-aggregators.md): Each job has its own aggregators
 - [job-priority](job-priority.md): Priority when cores are short: wait between rounds

@@ -69,6 +69,8 @@ Those follow a check-in. A download that follows a check-in or a handshake adds 
 
 ## The roofline, and what remains
 
+[cpu-targets](cpu-targets.md) has a later comparison with d4def0b.
+
     python -m benchmarks.production --no-slow-node --small-fleet --rounds 8
 
 One run at e1f81a2a on the idle machine, with the sampler of `experiments.cpu_profile`: valid, verified, rounds of 7.9 s. It precedes the smaller block cache and

@@ -49,6 +49,25 @@ an attempt. The longest time without a read was 2.1 s, and without a verdict in 
 - **A coordinator with its etcd member grew** from about 360 MB after 2 minutes to 460 and 545 MB after 15. The run was too
   short to show a plateau. Aggregators stayed under 650 MB.
 
+## What 1,000 processes need
+
+Each row is one run on three cores of a busy machine, with 3 aggregators and a kill of one. The first two have a twentieth of the fleet and of the processes.
+A small cohort's rounds take about 17 s, so 700 invited give a process the load of 6,000 every 7 to 8 s.
+
+| Processes, phones, invited | MB of its own per process | The phones' cores: during the arrival; afterwards | Result |
+|---|---|---|---|
+| 50, 40,000, 300 | 33 | 0.95; 0.5 | 41 versions, no violation. The check took 48 s and 1.1 GB. |
+| 50 confined to one core, 40,000, 700, with a selector | 46 | Saturated; 0.8 | 21 versions, no violation. Four cohorts were cancelled during the arrival, and the longest gap was 35 s. |
+| 1,000, 4,000, 200 | 24 | 1.5; 0.9 | 7 versions. Not checked, since a timeout ended it while 55 processes still ran. |
+
+So the full size needs about 46 GB, and **saturates 20 cores for the first 330 s.** It should then run with 16, beside the servers. It was not run.
+
+- **The number of processes is not the cost.** In a profile, wake-ups were about a fifth of an unsaturated process's time. A saturated one batches its events,
+  and a connection with its requests cost 3.2 ms, against 3.0 in the 16 processes of `benchmarks.production`. The cost is the first contact of each new phone.
+- **Wrong guess: source ports in TIME_WAIT,** since these phones share one address outside the loopback network. At most 78 sockets were in that state.
+- **A process exits when one of its phones learns that the job has stopped.** With 4 phones each, that took minutes. With 800 it took seconds.
+- The test keeps its aggregators as entry URLs. With selectors, the readers would no longer check the aggregators' reads.
+
 ## `peers` on the same machine
 
 Runs of 0.5.0 and 0.3.0 alternated, with 8 load processes. The other work makes the ratios useless, but not rookfl's CPU time.
