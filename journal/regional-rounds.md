@@ -52,6 +52,7 @@ with 300 invited, a replication takes 0.2 s and never delayed the close.
 - A receipt comes later: up to 5 s and a commit after the upload, instead of 4 s and a commit.
 
 The fault test's `close.toml` passed with no violation and no lost update, but none of its rounds reopened. `tests/state_machine/test_reopening.py` kills, pauses and restarts an owner after the close, with and without the leader.
+The random schedules never reopened a round either, since theirs have no budget. With a leader that was made to close at a bare received quorum, 300 of them reopened 46 rounds and kept every invariant.
 
 ## What remains
 

@@ -1,19 +1,21 @@
 """A round closes on received updates, and reopens if a fault loses them, on the virtual clock."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec import structs
 
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
-from rookfl.coordinator.leader import derivation, training_task
+from rookfl.coordinator.leader import budget_monitor, derivation, training_task
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.rounds import Phase
-from rookfl.core.rounds import commit_schedule
+from rookfl.core.rounds import commit_schedule, transitions
 from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.node.peers.tasks import CloseShard
 from rookfl.protocol.device import Receipt
 from rookfl.protocol.errors import UnavailableError
+from tests.state_machine import devices, schedule
 from tests.state_machine.budgeted_fleet import (
     BUDGETED_CONFIG,
     FINISHER_COUNT,
@@ -168,3 +170,18 @@ def test_round_that_loses_its_weight_quorum_after_the_close_reopens(monkeypatch)
 
     monkeypatch.setattr(training_task.TrainingTask, "plan_round", plan_with_weight_quorum)
     run_scenario(check_cluster)
+
+
+def test_schedules_with_reopened_rounds_keep_every_invariant(monkeypatch):
+    """Their rounds have no budget, so the leader is made to poll, and closes at a bare quorum."""
+    config = structs.replace(
+        schedule.CONFIG, goal_count=schedule.CONFIG.quorum, deadline_seconds=20
+    )
+    reopen_round = mock.Mock(wraps=transitions.reopen_round)
+    monkeypatch.setattr(transitions, "reopen_round", reopen_round)
+    decide = budget_monitor.decide_without_arrivals
+    monkeypatch.setattr(budget_monitor, "decide_without_arrivals", lambda *x: decide(*x) or None)
+    for seed in range(75):
+        print(f"seed {seed}")
+        schedule.run_schedule(seed, seed % 2 == 1, {devices.JOB_ID: config})
+    assert reopen_round.call_count > 0
