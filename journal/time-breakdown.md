@@ -196,3 +196,8 @@ A first start was lost to my own setup, which lacked etcd's binary.
 | Medians of a sum, a step, the store and a commit | 1.9, 0.8, 1.3 and 0.7 s, and twice to four times that at the 90th percentile |
 
 So it slows down, and no longer collapses. The leaderships moved 101 times, and [gathered on one coordinator](overload-control.md#coordinators).
+
+## The sixth question
+
+Coordinators on one machine share their cores with everything else, so it cannot show their feedback apart from starvation. **Do the leaderships now stay spread, and what do the rounds and the region's loss then cost?**
+The machines are the fifth run's, with 6 cores where 4 were saturated, and a third aggregator and a fourth selector on each.
