@@ -640,6 +640,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [upgraded-secure-job-rounds-statistics](bugs/upgraded-secure-job-rounds-statistics.md): An upgraded secure job published wrong batch-norm variances
 - [uploaded-model-loses-flag](bugs/uploaded-model-loses-flag.md): An uploaded copy of a flagged model loses its flag when the original job is deleted
 - [valid-http-request-is-refused](bugs/valid-http-request-is-refused.md): A gzip body with two members and a 12 KB header were refused
+- [value-powers-make-bigram-diverge](bugs/value-powers-make-bigram-diverge.md): The second moment per value made a random bigram model diverge
 - [version-page-with-gap](bugs/version-page-with-gap.md): A page of version records could be stored with a gap
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices

@@ -1,5 +1,7 @@
 # Publishing the average, and a second moment per value
 
+The second moment per value [made sparse models diverge](bugs/value-powers-make-bigram-diverge.md), and was removed. Commit b5d21b1c has it.
+
 ## Problem
 
 With short budgets, the synthetic benchmark needed 29 to 31 rounds. A prototype needed 24 with five changes at once, but did not help real text, and used `eigh` and eight more model-sized arrays.

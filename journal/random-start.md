@@ -29,7 +29,7 @@ Pooled, near round 20, in points. The seed count is in parentheses. The first ro
 | The initial layers times 0.4; 1.6 | -0.57; +0.26 (4) | | -0.05; -0.21 | | -0.51; -0.18 |
 | Ten constants from a search | +0.16 (10) | | | | |
 
-The bold rows are now the default, and `accelerated_optimizer` is gone. The second to fourth apply only after a start at chance level, and add no state.
+The bold rows are now the default, except for [the powers of single values](bugs/value-powers-make-bigram-diverge.md), which every figure below still includes, and `accelerated_optimizer` is gone. The second to fourth apply only after a start at chance level, and add no state.
 Together they took the pooled 8 MB LSTM from 14.50 to 15.14 at round 20, in one run. Deflation added 0.03 to that, and 0.34 without the column and vector rules on another seed.
 Without the first bias, those two rules cost that model 0.3 to 0.5, in four runs with various other changes. So they may slow a wide LSTM that has no output bias.
 
