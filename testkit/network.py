@@ -9,7 +9,7 @@ from pathlib import Path
 from testkit.delay_line import start_delay_line
 
 _NAMESPACE_VARIABLE = "ROOKFL_ROBUSTNESS_NAMESPACE"
-_CLIENT_ADDRESS = "10.0.0.1"
+CLIENT_ADDRESS = "10.0.0.1"
 # Packets routed to this gateway go to a hardware address that no interface has. A blackhole route
 # would instead fail the sender's system call at once, which a real partition does not do.
 _DROP_GATEWAY = "10.0.0.254"
@@ -47,7 +47,7 @@ class Network:
         _run_ip_commands(
             "link set lo up",
             "link add name bridge0 type bridge",
-            f"address add {_CLIENT_ADDRESS}/24 dev bridge0",
+            f"address add {CLIENT_ADDRESS}/24 dev bridge0",
             "link set bridge0 up",
         )
         for index, (name, address) in enumerate(self.addresses.items()):
@@ -99,7 +99,7 @@ class Network:
         )
         for name in addresses:
             routes = [
-                f"route add {addresses[b]} via {_CLIENT_ADDRESS}" for a, b in delays if a == name
+                f"route add {addresses[b]} via {CLIENT_ADDRESS}" for a, b in delays if a == name
             ]
             _run_ip_commands(*routes, namespace=name)
         return process_ids

@@ -91,10 +91,10 @@ class S3Proxy(ThreadingHTTPServer):
     "unavailable" (503), "stall", "wrong_bytes" or "lost_response" (500 after the write).
     """
 
-    def __init__(self, upstream_address):
-        super().__init__(("127.0.0.1", 0), _ProxyHandler)
+    def __init__(self, upstream_address, host="127.0.0.1"):
+        super().__init__((host, 0), _ProxyHandler)
         self.upstream_address = upstream_address
-        self.address = f"127.0.0.1:{self.server_port}"
+        self.address = f"{host}:{self.server_port}"
         self.select_fault = lambda method, path: None
         self.requests = []
         self.is_closed = threading.Event()

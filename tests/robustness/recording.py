@@ -65,6 +65,11 @@ class RecordingTransport:
 
     @asynccontextmanager
     async def send_request(self, request: Request) -> AsyncIterator[Response]:
+        if "Authorization" not in request.headers:
+            # A CDN's reply is encrypted, and makes no promise.
+            async with self._recorder.transport.send_request(request) as response:
+                yield response
+            return
         headers = {key: value for key, value in request.headers.items() if key != "Authorization"}
         fields: dict[str, Any] = {"method": request.method, "url": request.url, "headers": headers}
         is_check_in = request.url.endswith("/check-in")
