@@ -492,6 +492,8 @@ def inject_faults(
         has_key_holders,
         script.selector_count if script else 0,
     )
+    if script and script.replication_delay_seconds:
+        os.environ["ROOKFL_REPLICATION_DELAY_SECONDS"] = str(script.replication_delay_seconds)
     if not has_device_tls:
         cluster.disable_device_tls()
     other_directories = [output_directory / f"history-{index}" for index in range(1, job_count)]

@@ -5,7 +5,9 @@ OFFSET_FILE holds one int64, in nanoseconds, which another process can change at
 offset does not apply to etcd. CALL_LOG_FILE gets one line for each call of `_LOGGED_METHODS`.
 """
 
+import asyncio
 import mmap
+import os
 import pkgutil
 import runpy
 import sys
@@ -30,6 +32,7 @@ _LOGGED_METHODS = {
         "model_in_parts": "rookfl.aggregator.model_parts:ModelParts.fetch_model",
     },
     "coordinator": {
+        "reopening": "rookfl.coordinator.leader.closing:RoundCloser._reopen_round",
         "sliced_sum": "rookfl.coordinator.leader.reduction:ShardReducer._fetch_slices",
         "unsliced_sum": "rookfl.coordinator.leader.reduction:ShardReducer._fetch_checkpoints",
         "early_derivation": "rookfl.coordinator.leader.preparation:VersionPreparer._prepare_early",
@@ -96,6 +99,17 @@ def install_condition_log(label: str, log: TextIO) -> None:
     setattr(owner, method_name, call_method)
 
 
+def install_replication_delay(seconds: float) -> None:
+    store = pkgutil.resolve_name("rookfl.aggregator.shards.checkpoints:CheckpointStore")
+    replicate_checkpoint = store.replicate_checkpoint
+
+    async def replicate_later(*arguments):
+        await asyncio.sleep(seconds)
+        return await replicate_checkpoint(*arguments)
+
+    store.replicate_checkpoint = replicate_later
+
+
 def install_array_poisoning(log: TextIO) -> None:
     """Overwrite each freed array, so that a later read is wrong even before the array is reused."""
     allocate_array, free_array = ArrayPool.allocate_array, ArrayPool.free_array
@@ -139,6 +153,8 @@ if __name__ == "__main__":
         install_call_log(label, qualified_name, call_log)
     if role == "aggregator":
         install_array_poisoning(call_log)
+        if delay_text := os.environ.get("ROOKFL_REPLICATION_DELAY_SECONDS"):
+            install_replication_delay(float(delay_text))
         for label in _LOGGED_CONDITIONS:
             install_condition_log(label, call_log)
     install_grouped_add_log(call_log)

@@ -75,6 +75,8 @@ class Script(Settings, frozen=True):
     faults: list[ScheduledFault]
     # With any, the phones know only their URLs.
     selector_count: int = 0
+    # Of each checkpoint. On one host, updates are otherwise committed before a close counts them.
+    replication_delay_seconds: float = 0.0
     # The load continues until this version is published.
     end_version: int = 0
     # If one of these has not occurred since the first fault, a further fault lasts until it does.
