@@ -56,6 +56,49 @@ two thirds of the "confident" words were wrong, and spoiled the subtraction.
 
 Only the count has dropout weights, capped at 1.5 times the mean. In the search they would lower the fast phones' signal and raise nobody's.
 
+## The second tuning
+
+`experiments.heavy_hitter_methods` now weights by each stratum's completion rate, as a cluster does. Of the top 100 words, about 72 were in a selected bucket, 64 were spelled and 62 passed the count.
+The count also discarded 400 of 1,000 right spellings. Each setting below ran on seeds 0 and 1, with the count's threshold at 1.5.
+
+| Setting | Recall |
+|---|---|
+| A beam of 8, 16, 32 or 96 | 0.64 and 0.60; 0.65 and 0.63; 0.64 and 0.64; 0.56 on one seed |
+| A confident score of 5, with a beam of 32; of 15, with a beam of 16 | 0.60 and 0.64; 0.64 and 0.65 |
+| With a beam of 16: the search ends 8 below its best score | 0.65 and 0.65, in about 0.6 of the time |
+| With a beam of 16: a rank penalty of 4, a lower limit per byte, weaker candidates, or 25 passes | 0.61 to 0.65 |
+| 1,200 or 1,500 buckets, with a beam of 16 and a confident score of 15 | 0.63 and 0.65; 0.67 and 0.66. Rejected: it is twice as slow, and 1,600 buckets have failed abruptly before. |
+
+I expected a wider beam to help. It finds more wrong words with a confident score, and their subtraction hides right ones. The defaults are now a beam of 16, a confident score of 15 and a loss of 9.
+With 30 words in three scripts near the noise, that loss or that score changed the words found in eight seeds from 232 to 229 or 231 of 240.
+
+The count's threshold now falls from 3 to as low as 1.5 standard deviations while the counts below its negative show that under 2% of the reported words are wrong spellings. It stays at 3 with fewer than 50 words.
+Both changes only process noised sums, so the guarantee is the same. On seeds 2 to 4, which the tuning did not use:
+
+| | Recall | Words | Precision | CPU-seconds of the first search, and of each later one |
+|---|---|---|---|---|
+| Before | 0.62, 0.63, 0.63 | 621, 634, 634 | 1.0 | 19 to 33, and 11 to 16 |
+| The search's settings alone | 0.63, 0.65, 0.66 | 632, 660, 637 | 1.0 | 3 to 9, and 3 to 5 |
+| **With the threshold** | 0.65, 0.67, 0.70 | 887, 888, 893 | 0.997 to 0.999 | The same |
+| That, with even dropout | 0.96, 0.97, 0.94 | 986 to 1,032 | 0.996 to 1.0 | 1 to 2, and 5 to 7 |
+
+### What bounds the recall
+
+`python -m experiments.heavy_hitter_bounds` replaces the search by a threshold, which is fitted to the real search. Each row is the mean of three seeds, for the best of three numbers of buckets. It is a model and no proof.
+
+| Variant, with at most 200,000 answers | Recall |
+|---|---|
+| As built | 0.64 |
+| A second round that locates, among the 4,000 strongest buckets | 0.62 |
+| Dropout weights in the spelling | 0.53 |
+| Four or three larger rounds, beyond the limit of a cohort | 0.63, 0.59 |
+| A decoder that needs half the energy | 0.76 |
+| 4/3 of the accounted noise variance instead of [twice](holder-noise.md#who-draws-it), or only that variance | 0.71, 0.75 |
+| Invitations in inverse proportion to a stratum's completion rate, in five or eight rounds | 0.68, 0.81 |
+
+No single change reaches 0.9. The missing words belong to phones of which a fifth answer, and their signal in one round is about 1.6 standard deviations. I expected larger rounds to help, but more words then interfere in fewer sums.
+The last row gains most. It was not built, since it needs a stratified selection and 520,000 invitations, and takes eight rounds' time.
+
 ## On a cluster
 
 `python -m benchmarks.word_discovery --process-count 18`, once, on 32 shared cores, with 325,000 invitations and 194,940 answers:
@@ -80,7 +123,19 @@ aggregators took that for their own failure and gave up their shards, and the jo
 | A shard does not fail while the holders register other reports | The job was never blocked, but no update counted for 21 s, and phones uploaded 383 KB per answer. |
 | A query's assignments are also spread over time (for this run, 30 per second) | No stall, and 109 KB per answer, with the incomplete uploads of dropouts |
 
-The full-size run was not repeated with these. At 1,300 assignments per second, five rounds need at least 250 s and, by the first run's other phases, about 375 s. The rate is a constant, so slower key holders still cause repeated uploads,
+`python -m benchmarks.word_discovery --cohort-size 32500 --epsilon 2.08` ran three times with both changes and the [second tuning](#the-second-tuning), at 6843ffa2 on an idle 32-core EPYC.
+It has half the phones and half the noise, and the same rate of assignments. All versions were verified, and none of the 262 planted strings that sampled phones held was decoded.
+
+| Run | Seconds | Recall | Words | Precision | Answers | Uploaded per invitation |
+|---|---|---|---|---|---|---|
+| 1 | 266 | 0.65 | 847 | 1.0 | 92,837 | 70 KB |
+| 2 | 250 | 0.62 | 871 | 0.998 | 97,820 | 59 KB |
+| 3 | 255 | 0.64 | 927 | 0.995 | 97,762 | 70 KB |
+
+No job was blocked. At 40% dropout, one report per answer is 58 KB per invitation, so two runs still repeated about a fifth of their bytes. The first run's second round closed with 14,601 answers instead of 19,500, for an unknown cause.
+The full size was not repeated. It spreads each round over 25 s more, which gives about 380 s, and so misses the target.
+
+The rate is a constant, so slower key holders still cause repeated uploads,
 and so can a large secure training round. An aggregator could keep a complete body for the retry, or pace by the backlog. Neither is built.
 
 ## The privacy argument
