@@ -98,6 +98,13 @@ def test_rounding_error_of_a_mean_does_not_exceed_the_norm(bounds, values):
     assert create_vector(state, values, np.random.default_rng(0))[1] == pytest.approx(0.5**0.5)
 
 
+def test_float16_infinities_are_clipped_to_wider_bounds():
+    state = QueryState(QueryConfig("mean", 1, bounds=(-1e6, 1e6)), "query", 0)
+    values = np.array([-np.inf, np.inf], np.float16)
+    vector = create_vector(state, values, np.random.default_rng(0))
+    assert vector[:2] == pytest.approx([0.5**0.5, 0])
+
+
 @pytest.mark.parametrize(
     ("query", "values"),
     [

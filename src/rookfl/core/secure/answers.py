@@ -129,7 +129,9 @@ def filter_values(query: QueryConfig, values: Values) -> tuple[list[Any], int]:
     """
     if isinstance(values, str | bytes) or not isinstance(values, Iterable):
         return [], 1
-    items, expected_type = list(values), Real if query.bounds else str
+    # NumPy would round a bound to the value's type, so a float16 infinity would not be clipped.
+    items = [item.item() if isinstance(item, np.number) else item for item in values]
+    expected_type = Real if query.bounds else str
     valid_items = [item for item in items if isinstance(item, expected_type) and item == item]
     return valid_items, len(items) - len(valid_items)
 
