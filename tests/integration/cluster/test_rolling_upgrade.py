@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import os
+import signal
 
 import numpy as np
 import tomli_w
@@ -47,6 +49,18 @@ async def upgrade_node(cluster, name):
     await asyncio.to_thread(cluster.start)
 
 
+async def interrupt_node(job, name, fault):
+    """Kill or pause the node until the others have noticed. Return the earlier latest version."""
+    cluster, latest = job.cluster, (await job.operator.get_job(job.job_id)).latest
+    process_id = cluster.get_process_ids()[name]
+    os.killpg(process_id, fault)
+    await asyncio.sleep(3 * cluster.read_node_config(name).node_timeout_seconds)
+    if fault == signal.SIGSTOP:
+        os.killpg(process_id, signal.SIGCONT)
+    await asyncio.to_thread(cluster.start)
+    return latest
+
+
 async def wait_for_versions(job, version_count):
     version = (await job.operator.get_job(job.job_id)).latest.version + version_count
     await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
@@ -71,7 +85,7 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
         job = await create_released_job(prefix, cluster, transport, SETTINGS)
         slow_job = await create_released_job(prefix, cluster, transport, OPEN_ROUND_SETTINGS)
         slow_job.devices = [Device(slow_job, f"device-{index}") for index in range(8)]
-        pending_devices, receipts = list(await slow_job.open_round()), []
+        pending_devices, receipts, records = list(await slow_job.open_round()), [], []
 
         async def upload_update():
             receipts.append(await pending_devices.pop().upload_values({"weight": TARGET}))
@@ -84,10 +98,19 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
             leader = (await job.operator.get_cluster()).leader
             follower, last_coordinator = set(cluster.coordinator_names) - {leader}
             *aggregators, last_aggregator = cluster.aggregator_names
+            # By upgraded node, the next fault. Both signals reach nodes of both releases.
+            faults = {
+                aggregators[0]: (last_aggregator, signal.SIGKILL),
+                aggregators[1]: (aggregators[0], signal.SIGSTOP),
+                leader: (leader, signal.SIGKILL),
+                follower: (last_coordinator, signal.SIGSTOP),
+            }
             # Training goes on while one coordinator has the earlier release.
-            for name in (*aggregators, leader, follower):
+            for name, fault in faults.items():
                 await upload_update()
                 await upgrade_node(cluster, name)
+                await wait_for_versions(job, 2)
+                records.append(await interrupt_node(job, *fault))
                 await wait_for_versions(job, 2)
             assert (await job.operator.get_cluster()).leader == last_coordinator
 
@@ -109,6 +132,8 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
         assert await slow_job.get_update_ids(1) == list_update_ids(receipts)
         assert (await verify_versions(slow_job, 1))[0].format_version == RELEASED_FORMAT
         manifests = await verify_versions(job, latest_version)
+        for record in records:
+            assert await job.operator.get_version(job.job_id, record.version) == record
         formats = [key for key, _ in itertools.groupby(item.format_version for item in manifests)]
         assert formats == [RELEASED_FORMAT, FORMAT_VERSION]
         for manifest in manifests:
