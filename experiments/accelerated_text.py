@@ -5,6 +5,7 @@
 An 8 MB round needs about 300 CPU-seconds with the phones' kernels. Only their SGD and the scoring
 use PyTorch here. Copies, samples, sums, the optimizer and the clock are those of `VirtualJob`.
 This file also runs with the modules of d4def0b, so it does not use `ParallelJob`.
+It has been tested only on a CPU.
 """
 
 import functools

@@ -82,6 +82,7 @@ A cell has the rounds at which the mean of three versions reaches the target, an
 
 **The transformer's gain at its target is not shown.** It is 0.25 ahead at round 20, which is two rounds, but only 0.04 at round 40. Its first seed had 15.27 when the run ended, against about 15.4.
 The rules are the default because they lose nothing there on average, and gain on the other three models.
+[A later comparison with d4def0b](real-text-targets.md) has a committed command, and does not show that gain either.
 
 **The goal of 20 rounds is missed.** `tiers-0-lstm` ends at 49.92 after 180 rounds, against 49.84, so [it still misses its limit](bugs/deep-model-misses-accuracy-limit.md).
 On separate machines the 8 MB preset needed 16 rounds instead of 20, with other changes too, and the 8 MB LSTM [missed its target](time-breakdown.md).
