@@ -201,3 +201,23 @@ So it slows down, and no longer collapses. The leaderships moved 101 times, and 
 
 Coordinators on one machine share their cores with everything else, so it cannot show their feedback apart from starvation. **Do the leaderships now stay spread, and what do the rounds and the region's loss then cost?**
 The machines are the fifth run's, with 6 cores where 4 were saturated, and a third aggregator and a fourth selector on each.
+
+## The sixth run: faster, until the region is lost
+
+One run at 82db65cd, with the fifth run's schedule. **No version was verified,** since the coordinators answered no verification within 120 s of the partition's end. The hosts took up to half of the farthest coordinator's time.
+
+| | Fifth run | Sixth run |
+|---|---|---|
+| Seconds per round, of 6,000, 2,000 and 600 invited | 42 to 47, 26 to 52, 18 to 37 | 22 to 27, 19 to 31, 19 to 26 |
+| Most jobs on one coordinator before the loss, sampled | 18 | 9 |
+| The main job's first 14 versions | Not reached | 242 s, at 11 to 19 s each after the first |
+| Abandoned attempts | 3 | 0 |
+| After the region's loss | A common stall of 50 s | **Two versions in two minutes** |
+
+The machines differed, so the gain is not the change's alone. The main job passed its target at version 18, after 474 s and the loss, and was not followed further.
+After the loss every commit needed the farthest coordinator. The other two's loops rose from 60% to 95% while their traffic fell, and every job waited for the storage of its sealed round.
+
+## The seventh question
+
+Rounds now [close on received updates](regional-rounds.md) and the sum has [warm connections](peer-transfers.md), but the optimizer lost a rule that saved rounds. Loopback shows neither wait. **What is the time to target against d4def0b now?**
+That needs the fourth question's machines, with both builds in turn, and three aggregators per machine for both.
