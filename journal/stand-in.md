@@ -51,12 +51,13 @@ an attempt. The longest time without a read was 2.1 s, and without a verdict in 
 
 ## What 1,000 processes need
 
-Each row is one run on three cores of a busy machine, with 3 aggregators and a kill of one. The first two have a twentieth of the fleet and of the processes.
+Each row is one run on three cores of a busy machine, with 3 aggregators and, unless noted, a kill of one. The first three have a twentieth of the fleet and of the processes.
 A small cohort's rounds take about 17 s, so 700 invited give a process the load of 6,000 every 7 to 8 s.
 
 | Processes, phones, invited | MB of its own per process | The phones' cores: during the arrival; afterwards | Result |
 |---|---|---|---|
 | 50, 40,000, 300 | 33 | 0.95; 0.5 | 41 versions, no violation. The check took 48 s and 1.1 GB. |
+| The same, with all 15 faults at 0.4 times their versions | | | 42 versions in 17 minutes with the check, no violation. One attempt was abandoned beyond the fault model, and the longest gap was 42 s. |
 | 50 confined to one core, 40,000, 700, with a selector | 46 | Saturated; 0.8 | 21 versions, no violation. Four cohorts were cancelled during the arrival, and the longest gap was 35 s. |
 | 1,000, 4,000, 200 | 24 | 1.5; 0.9 | 7 versions. Not checked, since a timeout ended it while 55 processes still ran. |
 
