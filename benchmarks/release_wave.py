@@ -8,6 +8,7 @@ word list. The job and its phones are those of `benchmarks.production`. The last
 - `read_p99_seconds`: from the time at which a read was due. A failed read counts as infinite.
 - `wrong_count`: replies that name another release or have no valid signature, and wrong files.
 - `round_ratio`: the mean time between versions during the wave, over that before and after it.
+- `valid`: neither the simulator's processes nor the readers' were saturated.
 """
 
 import asyncio
@@ -213,12 +214,16 @@ def run_benchmark(
                 VersionFollower(operator, timeout_seconds),
                 LoadMeter(fleet.get_process_ids),
             )
+            # No simulator process has started yet.
+            reader_ids = [process.pid for process in multiprocessing.active_children()]
+            reader_meter = LoadMeter(lambda: reader_ids)
             fleet_tasks = [*map(tasks.create_task, (fleet.run(), meter.sample_utilization()))]
             ramp_seconds = scenario.ramp_up_seconds / scenario.time_scale
             await follower.time_versions("ramp_up", WARMUP_COUNT, ramp_seconds)
             # The ramp-up is not timed, so its load matters only as the cause of a stall.
             if not follower.has_stalled:
                 meter.reset_peak()
+            fleet_tasks.append(tasks.create_task(reader_meter.sample_utilization()))
             summary = await measure_wave(
                 follower, wave, executor, reader_count, wave_seconds, round_count
             )
@@ -227,7 +232,13 @@ def run_benchmark(
             await operator.stop_job(JOB_ID)
             is_verified = await verify_history(operator, JOB_ID, follower.version)
         is_verified = is_verified and not summary["wrong_count"]
-        return summary | meter.summarize_load() | {"verified": is_verified}
+        load, reader_load = meter.summarize_load(), reader_meter.summarize_load()
+        return summary | {
+            "load_utilization": load["load_utilization"],
+            "reader_utilization": reader_load["load_utilization"],
+            "valid": load["valid"] and reader_load["valid"],
+            "verified": is_verified,
+        }
 
     with (
         start_cluster(

@@ -43,3 +43,26 @@ The readers verify signatures and decrypt 390 MB a second at the higher rate, so
 
 One valid run, at 97356ad5 on two cores of a busy machine, with 150 invited of 3,000 phones and the default 92 reads a second for 45 s: the median read took 0.21 s, the 99th percentile 0.47 s, none was wrong, and `round_ratio` was 0.98.
 Its rounds of 28 s mostly wait for phones, so the ratio says little about the full-size job.
+
+### Scaled to three cores
+
+Each run had `--cdn --job cohort_size=N`, and a scenario with an `available_count` of 50 N / 3, `ramp_up_seconds=37.5` and `session_seconds=450`. The machine was busy, and other work shared the cores at least in the first, third and last two runs.
+No read or download was wrong or failed.
+
+| Invited | Reads a second | Wave | Median read | 99th percentile | `round_ratio` | Simulator's utilization | |
+|---|---|---|---|---|---|---|---|
+| 564 | 138 | 35 s | 0.41 s | 1.13 s | 1.04 | 0.99 | Invalid. Round 2 was abandoned with 14 updates, and version 2 took 54 s. |
+| 564 | 138 | 1 s | 0.25 s | 0.36 s | 1.0 | 0.87 | Only for a trace |
+| 900 | 138 | 1 s | 2.4 s | 2.6 s | none | not measured | Overloaded on purpose: no version in 90 s |
+| **400, at 6843ffa2** | **138** | **60 s** | **0.25 s** | **0.71 s** | **0.96** | 0.70 | **Valid**, with 8,250 reads and rounds of 15.7 s |
+| 400 | 310 | 60 s | 31 s | 84 s | 0.88 | 1.0 | Invalid |
+| 200 | 310 | 45 s | 64 s | 126 s | 1.1 | 1.0 | Invalid. The reader's utilization was 1.0 too. |
+
+138 reads a second are the target's 3,300 on 72 cores, scaled to three, which here also run the phones. One round of 21.6 s before the valid wave lowers its ratio, which is 1.02 without it.
+
+**The stall follows the simulator's saturation.** In the overloaded run's trace, the median phone of round 1 was 12 to 15 s behind its own clock, and those of the next cohorts 22 to 29 s. That lag excludes waits for servers.
+At the start, three cohorts download a whole model at once, and the simulator decrypts and compares each copy. Even the traced run without a stall had a lag of 10 s then. The servers shared the saturated cores and refused some check-ins, so
+this does not exclude a fault of theirs at full size. My first guess, a kernel that compiles in round 2, was wrong: none was compiled then.
+
+The benchmark hid both causes. It measured the simulator only after the ramp-up, so the stalled run reported a utilization of 0 and counted as valid. It did not measure the readers at all. Both now count.
+In one sample at 310 reads a second, the reader used twice the selector's CPU time. The servers' own limit needs readers on other cores, and is not measured.
