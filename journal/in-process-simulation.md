@@ -50,4 +50,17 @@ One run of `python -m benchmarks.simulation`, on the untuned seed 2 and four cor
 | pfl | 64 | 87.3 | 1.24 | 15.14 |
 | rookfl | 21 | 36.1 | 1.24 | 17.09 |
 
-**The speedup of 2.4 is all in the number of rounds,** so it comes from the default optimizer and not from the simulation. It was not repeated, and this model was not compared with a real cluster.
+**The speedup of 2.4 is all in the number of rounds,** so it comes from the default optimizer and not from the simulation. It was not repeated.
+
+## Against a real cluster
+
+`python -m benchmarks.simulation.cluster_accuracy` trains that GRU for 30 versions with 150 invited, on three shared cores. The accuracy is the mean of the last five versions, with seed 2. Each row is one run.
+
+| | Accuracy | Updates per round | Simulated seconds per version |
+|---|---|---|---|
+| `simulate_job` | 14.04 | 109 | 29.7 |
+| **A cluster, at a `time_scale` of 3** | **13.92** | 107 | 39.4 |
+| A cluster without `follows_sgd_settings`, at 10 | 14.19 | 107 | 109 |
+
+Both gaps are within the target of 0.5 points. I first omitted `follows_sgd_settings`, which `simulate_job` assumes, so those phones followed no work plan. That cluster's first run, at a `time_scale` of 2, was stopped after nine versions.
+The remaining difference in time was not examined. The time scale triples the servers' time between rounds, which the simulation sets to 1 s.
