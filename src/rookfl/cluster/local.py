@@ -39,7 +39,8 @@ LOG_FILE = "node.log"
 _PROCESS_FILE = "process.json"
 # Below Linux's default range of ephemeral ports, which starts at 32768.
 _PORT_RANGE = range(21_000, 32_000)
-_READY_TIMEOUT_SECONDS = 120.0
+# At the first start, each coordinator compiles for up to 45 CPU seconds, maybe all on one core.
+_READY_TIMEOUT_SECONDS = 300.0
 _STOP_TIMEOUT_SECONDS = 10.0
 _HEALTH_TIMEOUT_SECONDS = 5.0
 _POLL_INTERVAL_SECONDS = 0.05
