@@ -15,6 +15,9 @@ A device with an empty list answered. Servers saw each device's outcome, without
 **Fix.** Both clients omit invalid values, so the report is that of a device without them. `RoundResult.invalid_value_count` (`invalidValueCount` in Kotlin) tells the app's developer.
 Python also skipped the set of `buckets` on a device without values. Servers choose its size, so they could have made that difference in time large. Every device now builds it.
 
+A review found one more error that depended on values. NumPy rounds a bound to the value's type, so with bounds beyond 65,504 a mean did not clip float16 infinities, and both signs together raised.
+`filter_values` now converts NumPy's numbers to Python's.
+
 **Limit.** The time that an app needs to read its values, and its own exceptions, remain visible.
 
 **Tests.** `test_servers_see_equal_outcomes_with_and_without_values_of_another_type` and `test_kotlin_devices_answer_concurrent_queries_of_every_kind` in `tests/integration/key_holder/test_queries.py`,
