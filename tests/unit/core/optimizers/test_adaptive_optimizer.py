@@ -11,6 +11,7 @@ from rookfl.core.legacy.optimizers import adaptive as legacy_adaptive
 from rookfl.core.legacy.rules import get_rules
 from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers import threads
+from rookfl.core.optimizers.adaptive import AdaptiveOptimizer
 from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import encode_tensors, flatten_tensors, get_schema
@@ -49,6 +50,22 @@ def test_steps_match_the_independent_reference(shapes, seed, delta_scale, accura
         expected, moments = compute_reference_step(
             config, get_schema(model), parent, moments, mean, *arguments
         )
+        np.testing.assert_allclose(step, expected, atol=2**-21 * np.abs(expected).max())
+
+
+@pytest.mark.parametrize("difference_settings", [(True, False), (False, True)])
+def test_steps_match_the_reference_after_a_change_of_download_differences(difference_settings):
+    generator, config, state, moments = np.random.default_rng(0), AdaptiveConfig(), {}, {}
+    model = {"bias": generator.normal(0, 0.1, 512).astype(np.float32)}
+    parent = model["bias"].astype(np.float64)
+    for step_number, has_differences in enumerate(difference_settings, start=1):
+        # The grid error decides how closely a delta must match this weight decay.
+        mean = -0.02 * parent * generator.normal(1, 0.001, parent.size)
+        arguments = step_number, 10.0, 2 * float(np.linalg.norm(mean)), {}
+        optimizer = AdaptiveOptimizer(config, has_differences=has_differences)
+        step, state = optimizer.compute_step(StepInput(model, mean, state, *arguments))
+        inputs = config, get_schema(model), parent, moments, mean, *arguments
+        expected, moments = compute_reference_step(*inputs, has_differences=has_differences)
         np.testing.assert_allclose(step, expected, atol=2**-21 * np.abs(expected).max())
 
 
