@@ -39,7 +39,6 @@ from tests.robustness.schedule import Action, FaultKind, ScheduledFault, Script,
 
 _RECOVERY_TIMEOUT_SECONDS = 60.0
 _TRIGGER_TIMEOUT_SECONDS = 180.0
-_PHASE_TIMEOUT_SECONDS = 8.0
 _SLOW_MEGABYTES_PER_SECOND = 1.5
 _FULL_MEGABYTES_PER_SECOND = 10_000
 _LOSS_PERCENT = 10
@@ -180,7 +179,7 @@ class FaultInjector:
         if (fault.after_seal or fault.after_close) and not fault.after_publication:
             # Clients see a phase too late. A large model is sealed only with its publication.
             message = "is sealed|derivation seconds" if fault.after_seal else "is draining"
-            cluster.wait_for_round_log(follower.job_id, message, _PHASE_TIMEOUT_SECONDS)
+            cluster.wait_for_round_log(follower.job_id, message, fault.phase_timeout_seconds)
 
         affected: list[str] = []
         descriptions = []

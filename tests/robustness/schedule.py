@@ -69,6 +69,8 @@ class ScheduledFault(Settings, frozen=True):
     after_seal: bool = False
     # While the coordinators derive a version from checkpoints that are not committed yet.
     after_close: bool = False
+    # The fault starts anyway if no round reaches the phase of these two in this time.
+    phase_timeout_seconds: float = 8.0
 
 
 class Script(Settings, frozen=True):

@@ -1,4 +1,4 @@
-"""An operator who releases artifacts, and apps that pin the release key (A1 to A4)."""
+"""An operator who releases artifacts, and apps that pin the release key (F1 to F4)."""
 
 import asyncio
 import math
@@ -76,14 +76,14 @@ class ArtifactLoad:
                 context.counts["withdrawal"] += 1
 
     async def _check_store(self) -> None:
-        """A4: the bucket has every file of an acknowledged release."""
+        """F4: the bucket has every file of an acknowledged release."""
         reply = await self._create_client("operator-app").get_release()
         for name, file in ({"model": reply.model} | reply.artifacts).items():
             stored = await fetch_file(self._context, self._bucket_url + urlsplit(file.cdn.url).path)
             content = create_file_cipher(bytes.fromhex(file.cdn.key)).update(stored or b"")
             if content != self._commands[-1].files[name]:
                 message = f"the bucket lacks {name} of release {reply.release}"
-                self._context.violations.append(("A4", message))
+                self._context.violations.append(("F4", message))
 
     def _list_possible_numbers(self, start: float) -> range:
         """Return the releases that may have been current since `start`."""
@@ -91,7 +91,7 @@ class ArtifactLoad:
         return range(first, len(self._commands))
 
     async def _run_app(self, index: int) -> None:
-        """A1: reads are linearizable. A2: files are the operator's. A3: served files download."""
+        """F1: reads are linearizable. F2: files are the operator's. F3: served files download."""
         context, highest_release = self._context, 0
         while not context.end_event.is_set():
             await asyncio.sleep(context.generator.uniform(0, 0.5))
@@ -100,7 +100,7 @@ class ArtifactLoad:
             reply = await client.get_release()
             highest_release, numbers = reply.release, self._list_possible_numbers(start)
             if reply.release not in numbers:
-                context.violations.append(("A1", f"got {reply}; expected a release in {numbers}"))
+                context.violations.append(("F1", f"got {reply}; expected a release in {numbers}"))
                 continue
             files = ({"model": reply.model} if reply.model else {}) | reply.artifacts
             expected = self._commands[reply.release].files
@@ -109,8 +109,8 @@ class ArtifactLoad:
             except ProtocolError as error:
                 context.counts["failed_release_download"] += 1
                 if all(item.files is expected for item in self._commands[reply.release :]):
-                    context.violations.append(("A3", f"release {reply.release}: {error!r}"))
+                    context.violations.append(("F3", f"release {reply.release}: {error!r}"))
                 continue
             context.counts["release_download"] += 1
             if contents != expected:
-                context.violations.append(("A2", f"{reply} has other files than the operator's"))
+                context.violations.append(("F2", f"{reply} has other files than the operator's"))
