@@ -199,6 +199,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [promise-check](promise-check.md): The independent check of the promises
 - [overlap-check](overlap-check.md): Independent check of the overlapped round
 - [operations-check](operations-check.md): Independent check of state, storage and upgrades
+- [release-compatibility](release-compatibility.md): Independent check of 0.6.0 against earlier releases
 - [held-out-check](held-out-check.md): The held-out check of default training
 - [real-cluster-checks](real-cluster-checks.md): The new round on real processes: accuracy, released SDKs and the demo
 - [stand-in](stand-in.md): A checked history at full size
