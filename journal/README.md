@@ -197,6 +197,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [history-checker](history-checker.md): Checking the promises from a recorded history
 - [promise-check](promise-check.md): The independent check of the promises
+- [promise-check-0.6](promise-check-0.6.md): The independent check of the promises for release 0.6.0
 - [overlap-check](overlap-check.md): Independent check of the overlapped round
 - [operations-check](operations-check.md): Independent check of state, storage and upgrades
 - [release-compatibility](release-compatibility.md): Independent check of 0.6.0 against earlier releases
