@@ -35,7 +35,7 @@ With 24 jobs and the region of the leader cut off, the logs showed four more cau
 | A commit of the most distant region takes 0.3 s, and a read waited only 0.25 s for the watch. Its aggregators scanned up to six times in 10 s, their heartbeats waited for the scans, and they were declared dead five times in a minute. | A read waits for twice its own duration, between 0.25 and 0.75 s. |
 | A hedge can move a node to a member in another region. A commit is as fast there, so no choice moved it back, but the watch then crosses the regions. This was found by reading. | A probe is a round trip plus a transaction. |
 
-None of these was measured alone. [The runs](many-jobs-at-once.md) have their sum.
+None of these was measured alone. [The runs](many-jobs-at-once.md) have their sum, **which did not shorten the delay with the 8 MB model**.
 
 ## Options that were not built
 
