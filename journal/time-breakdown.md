@@ -220,4 +220,4 @@ After the loss every commit needed the farthest coordinator. The other two's loo
 ## The seventh question
 
 Rounds now [close on received updates](regional-rounds.md) and the sum has [warm connections](peer-transfers.md), but the optimizer lost a rule that saved rounds. Loopback shows neither wait. **What is the time to target against d4def0b now?**
-That needs the fourth question's machines, with both builds in turn, and three aggregators per machine for both.
+That needs the fourth question's machines and processes, with both builds in turn.
