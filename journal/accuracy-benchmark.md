@@ -123,4 +123,4 @@ table is a virtual-clock figure that this run exceeds by a fifth per round.
 two seeds, the defaults reach the target 14.6 times sooner than FedAdam in float32 (360 s against 5,265), and 4.3 times sooner than
 FedAdam with `int8` downloads and `int4` uploads (1,534 s). The encoded control has no prefetch, differences or sampled rows. Its
 seeds need 42 and 57 rounds, because it hovers near the target. The baseline scored 58.35 in this run and 58.27 in the previous one; the
-cause of that difference was not examined. `--plot docs/accuracy.png` draws the README's figure.
+cause of that difference was not examined. `--plot docs/accuracy.png` draws the manual's figure.
