@@ -228,6 +228,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): 24 jobs publish almost nothing on saturated machines
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
+- [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
 
 ## Limits
 

@@ -33,11 +33,29 @@ On the converged bigram cases of seeds 6174, 6175 and 6178, the higher cap chang
 
 ### With the published average and the value evidence
 
-At commit 29126daf, 30 of seed 8821's 65 cases ran again, once each and in about 9 core-minutes. [A second table](format-6-generality-rerun.tsv) has them.
-**The other 35 and all of seed 6173 have not run.** To finish, give `regression` the names that the second table lacks.
+[A second table](format-6-generality-rerun.tsv) has each case's latest run, which takes about 9 core-minutes. To finish, give `regression` the names that it lacks.
+These runs found that [two bigram cases diverged](bugs/value-powers-make-bigram-diverge.md). Commit 82305b34 fixed that, and changed the steps of every random start.
 
-None is over 0.5 points below d4def0b. The mean change is +0.17, and the worst is `slow-text-3-residual`, with -0.41.
-Against the first table, **`pretrained-3-transformer` lost 0.80 points**, which is [an open bug](bugs/fine-tuned-transformer-lost-accuracy.md). The next largest loss is 0.17. The worst dialects were not compared.
+| Seed | Cases with the final optimizer | With an earlier one | Not run | Mean change against d4def0b | Over 0.5 points worse |
+|---|---|---|---|---|---|
+| 8821 | 18 | 40 | 7 | +0.08 | None. The worst is `slow-text-3-residual`, with -0.47. |
+| 6173 | 19 | 0 | 46 | +0.07 | [**`scale-0-bigram`, -0.58, and `slow-text-3-bilinear`, -0.53**](bugs/two-generated-cases-lost-accuracy.md) |
+
+The final optimizer is that of 82305b34, or of 9a55606d for a pretrained model. The families that had lost the most ran first.
+`pretrained-3-transformer` is 0.32 below the first table, because of [an open bug](bugs/fine-tuned-transformer-lost-accuracy.md).
+
+Six cases also ran on d4def0b, which repeated its column exactly. The worst dialect fell by 0.08 on average. [Equivalent rules differ by 0.7](shorter-rounds.md) in that figure.
+
+| Worst dialect | d4def0b | 82305b34 |
+|---|---|---|
+| 8821 `fleets-2-perceptron` | 45.97 | 45.72 |
+| 8821 `hidden-1-perceptron` | 49.39 | 48.93 |
+| 8821 `slow-text-3-residual` | 47.73 | **47.15** |
+| 8821 `slow-text-4-bilinear` | 50.58 | 51.59 |
+| 8821 `tiers-1-bigram` | 49.92 | 50.82 |
+| 6173 `slow-text-3-bilinear` | 45.94 | **44.86** |
+
+The remaining figures are from before 82305b34.
 
 Two populations of 6,000 invited phones, with heavy-tailed text and with hidden slow links, ran 80 virtual rounds on one seed each. Their last ten versions were at most 0.03 points behind centralized training, and no dialect was over 1.01 behind.
 
