@@ -78,3 +78,35 @@ One that was late got no job for 30 s, so its jobs went to the few that were not
 | Meanwhile only a majority derives a version, also after a late follower. | There were 4.1 derivations per version instead of 3, because someone was always late. |
 
 The three were measured only together.
+
+## Versions in transit
+
+In [the sixth run](time-breakdown.md#the-sixth-run-faster-until-the-region-is-lost), two of five coordinators were lost and a third was slow. Every job's storage then timed out at that one and at the lost ones.
+The leaders resigned in turn, and each successor started all jobs' transfers together.
+
+After one late publication, a leader sent each version to all four peers at once, the dead ones too: for 23 jobs of 44 MB, about 370 requests and 4 GB.
+A manifest has a timeout of 6 s, and its failure cancels the version's other blobs. So the transfers restarted instead of finishing.
+With the nodes' transport alone, TLS, loopback and two of four receivers paused, such a burst delayed a timer of the sender by 3.6 s, and 5 of 23 versions timed out (one run).
+
+| Change | Why |
+|---|---|
+| At most two versions of 4 MiB or more are in transit to one coordinator. The others wait in order, before their timeouts start. | The first ones finish. With one, a link would be idle during each fsync. Smaller versions do not wait, so a large job cannot delay them. |
+| A coordinator without heartbeats gets blobs only after it has answered a probe. | A dead one then costs no encryption, no buffers and no position in the queue. Skipping it would fail if it only lacks etcd and the majority needs it. |
+| A cancelled or timed-out blob or checkpoint resets its connection. | A closed TLS connection keeps sending, and keeps its buffers for up to 30 s. |
+
+Longer timeouts were not built: all versions would still finish together and late, and a real failure would be found later. A version is still fsynced on a majority before it is published.
+
+On the virtual clock, 24 versions for a follower with a slow disk timed out before, and now each blob is sent once (`tests/state_machine/test_blob_transfers.py`).
+
+A local cluster ran `benchmarks.portfolio --cohorts 12x6` on six shared cores. Two coordinators were paused. A third was paused for 55 s, and then ran for 30% of the time.
+One run each, with all three changes together, and no version was verified:
+
+| In the next 45 s | Before | After |
+|---|---|---|
+| Versions | 0 | 6, the first after 28 s |
+| Resignations | 4 | 3 |
+
+The third coordinator also missed heartbeats and probes, which still makes leaders resign. Without the long pause, the old code kept publishing.
+
+**The sixth run's busy loops were not reproduced.** One was 99% busy in user mode for 14 s while it led no job, moved 2 MB/s, and still forwarded etcd's log lines within 20 ms.
+I suspected the closed connections, whose 30 s match the end of that period. But the local loops stayed below 30%, also with the two coordinators disconnected, and a profile showed no dominant function.

@@ -1,6 +1,26 @@
-# The whole portfolio publishes almost nothing while its fleet arrives
+# The whole portfolio publishes almost nothing on saturated machines
 
 Status: open
+
+24 full-size jobs no longer collapse while their fleet arrives. **In the latest run they stalled after a region's loss, and no run on separate machines has tested the fix for that.**
+
+| [Run](../time-breakdown.md) | Before a loss | After a region's loss | Verified |
+|---|---|---|---|
+| Third, f0af6e8b | 21 versions and 16 abandoned attempts in 215 s | Not reached | None |
+| Fifth, 6843ffa2 | Rounds of 18 to 52 s, and up to 18 jobs on one coordinator | A common stall of 50 s | 84 of about 300 versions |
+| Sixth, 82db65cd | Rounds of 19 to 31 s, and no abandoned attempt | Almost no version for two minutes | None: the coordinators did not answer in 120 s |
+
+## After a region's loss
+
+All jobs sent their versions to all coordinators at once, and every transfer timed out. [They now take turns](../overload-control.md#versions-in-transit). These remain:
+
+- The loops of two coordinators were up to 99% busy in user mode, also with no job to lead and 2 MB/s of traffic. No local run showed that, so its cause is unknown.
+- A leader whose peers answer late resigns, and all its jobs move to one coordinator that is as busy.
+- A coordinator that catches up asks the lost ones first whether a blob still exists, and waits for their timeout.
+
+**Next.** Repeat the sixth run, and profile the remaining coordinators during the loss.
+
+## While the fleet arrives
 
 `benchmarks.portfolio.hosts` ran once at f0af6e8b on separate machines: 24 jobs, 2.2 million new phones in 300 s, five coordinators, and nine machines
 of eight cores with four aggregators and two selectors each. In 215 s it had 21 versions and 16 abandoned attempts. The main job's rounds took 32 s instead of 9, and seven jobs published nothing.
@@ -31,8 +51,6 @@ The control plane held: the coordinators had no election, and a version took 3.3
 | An aggregator that was set aside or replaced kept its last count of waiting members. That also disabled the detection of departures for the cohort. | Found by reading. The logs do not show the counts. | **Fixed:** the count expires after 30 s. |
 | All 24 jobs start together, and each keeps three cohorts prefetching. | The first 45 s had the highest traffic, and the first false deaths came after 15 s. | **Partly fixed:** in an overload each job invites one cohort ahead. The jobs still start together, before the overload is detected. |
 
-[The fixes](../overload-control.md) were measured only in network namespaces on one machine.
+The fifth and sixth runs had [these fixes](../overload-control.md), and started the jobs 3 s apart.
 
-**Next.** Put the selectors on machines of their own, give each phone machine one job, and start the jobs some seconds apart. That separates the product's limits from the tunnel's.
-
-**Test.** `tests/state_machine/test_overload.py` covers the servers' rules. The whole run's command is in `benchmarks/portfolio/hosts.py`.
+**Test.** `tests/state_machine/test_overload.py` and `test_blob_transfers.py` cover the servers' rules. The whole run's command is in `benchmarks/portfolio/hosts.py`.

@@ -9,6 +9,7 @@ from aiohttp import AsyncIterablePayload
 from aiohttp.abc import AbstractStreamWriter
 from aiohttp.http import StreamWriter
 
+from rookfl.system.retransmission import discard_unsent_bytes
 from rookfl.system.tcp_info import read_acknowledged_size
 
 # A slower transfer times out, so that its work can move to a node with a usable link.
@@ -19,6 +20,7 @@ _POLL_SECONDS = 0.25
 
 
 class MonitoredBody(AsyncIterablePayload):
+    _transport: asyncio.Transport | None = None
     _connection: socket.socket | None = None
     _initial_size = 0
 
@@ -26,6 +28,7 @@ class MonitoredBody(AsyncIterablePayload):
         self, writer: AbstractStreamWriter, content_length: int | None
     ) -> None:
         if isinstance(writer, StreamWriter) and writer.transport:
+            self._transport = writer.transport
             self._connection, self._initial_size = writer.transport.get_extra_info("socket"), 0
             self._initial_size = self._measure_sent_size()
         await super().write_with_length(writer, content_length)
@@ -49,8 +52,20 @@ class MonitoredBody(AsyncIterablePayload):
             timer = loop.call_later(_POLL_SECONDS, check_progress, 0)
             try:
                 yield
+            except BaseException:
+                self._reset_connection()
+                raise
             finally:
                 timer.cancel()
+
+    def _reset_connection(self) -> None:
+        """A closed connection would keep sending the body, and keep its buffers until then.
+
+        One that aiohttp has not closed is in the pool, and may already carry another request.
+        """
+        if self._transport and self._connection and self._transport.is_closing():
+            discard_unsent_bytes(self._connection)
+            self._transport.abort()
 
     def _measure_sent_size(self) -> int:
         """Return 0 without an open connection. A reused one has counted earlier requests."""

@@ -149,6 +149,27 @@ async def test_checkpoint_that_stops_moving_times_out(monkeypatch, read_size):
             writer.close()
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="it depends on Linux's handling of a reset")
+async def test_cancelled_checkpoint_resets_its_connection():
+    connections = asyncio.Queue()
+
+    async def read_start(reader, writer):
+        await reader.readexactly(2**16)
+        connections.put_nowait((reader, writer))
+
+    server = await asyncio.start_server(read_start, "127.0.0.1")
+    async with server, aiohttp.ClientSession() as session, asyncio.timeout(30):
+        transport = HttpPeerTransport(session, KeyRing("token"), 60)
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        task = asyncio.create_task(transport.call(url, create_checkpoint(64 * 2**20)))
+        reader, writer = await connections.get()
+        task.cancel()
+        await asyncio.wait([task])
+        with pytest.raises(ConnectionResetError):
+            await reader.read()
+        writer.close()
+
+
 async def test_poll_reaches_a_peer_without_websockets():
     assert await call_peer(GetCandidates("job", 1), 0, timeout_seconds=60) == b"stored"
 

@@ -3,7 +3,9 @@
 import asyncio
 import logging
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from contextlib import nullcontext
 from functools import partial
 
 import msgspec
@@ -19,6 +21,7 @@ from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
 from rookfl.node.peers.lifecycle import PutBlob, RenewBlob
 from rookfl.node.peers.tasks import StoredVersion, StoreVersion
 from rookfl.node.peers.transport import PeerTransport
+from rookfl.node.reachability import send_probe
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.hedging import call_all, call_hedged
@@ -34,6 +37,10 @@ logger = logging.getLogger(__name__)
 _LATENESS_SECONDS = 60.0
 # In multiples of node_timeout_seconds.
 _MAX_HEDGE_FACTOR = 2
+# Versions in transit to one peer. With more, all of them time out (journal/overload-control.md).
+_MAX_CONCURRENT_TRANSFER_COUNT = 2
+# A version with fewer bytes does not wait for those of other jobs.
+_MIN_QUEUED_SIZE = 4 * 2**20
 
 # By coordinator name: the reply to `StoreVersion`.
 Confirmations = Mapping[str, asyncio.Task[StoredVersion]]
@@ -58,6 +65,10 @@ class BlobReplicator:
         self._configured_urls = coordinator_urls
         # The local time of the last slow or failed publication.
         self._late_at = -math.inf
+        # By coordinator name.
+        self._transfer_slots = defaultdict[str, asyncio.Semaphore](
+            partial(asyncio.Semaphore, _MAX_CONCURRENT_TRANSFER_COUNT)
+        )
 
     @property
     def _coordinator_urls(self) -> dict[str, str]:
@@ -254,9 +265,16 @@ class BlobReplicator:
             blob_id = job.create_blob_id(record.version, digest)
             return await self._put_blob(name, blob_id, blobs[digest])
 
-        # The transfers, digests and fsyncs of the blobs overlap.
-        retained = job.get_retained_digests(record)
-        return set(await call_all(put_blob, [digest for digest in blobs if digest in retained]))
+        retained, snapshot = job.get_retained_digests(record), self._view.snapshot
+        digests = [digest for digest in blobs if digest in retained]
+        is_remote, node = name != self._view.node.name, snapshot.nodes.get(name)
+        if is_remote and node and node.instance not in snapshot.live_nodes:
+            # It may only lack etcd. If it is down, no blob is encrypted or buffered for it.
+            await send_probe(self._transport, node)
+        is_queued = is_remote and sum(len(blobs[digest]) for digest in digests) >= _MIN_QUEUED_SIZE
+        async with self._transfer_slots[name] if is_queued else nullcontext():
+            # The transfers, digests and fsyncs of the blobs overlap.
+            return set(await call_all(put_blob, digests))
 
     async def _put_blob(self, name: str, blob_id: BlobId, content: bytes) -> str:
         """Return the instance of coordinator `name` that has stored the blob."""

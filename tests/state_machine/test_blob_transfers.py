@@ -1,0 +1,75 @@
+"""Many versions that wait for the same coordinators are stored in turn, on the virtual clock."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from rookfl.coordinator.replication import replicator
+from rookfl.core.versions.publication import Publication
+from rookfl.node.peers.lifecycle import PutBlob
+from tests.state_machine.devices import JOB_ID
+from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, Connection
+from tests.state_machine.scenarios import get_leader_host, run_scenario
+
+VERSION_COUNT = 24
+
+
+@pytest.fixture(autouse=True)
+def treat_versions_as_large(monkeypatch):
+    monkeypatch.setattr(replicator, "_MIN_QUEUED_SIZE", 0)
+
+
+async def disconnect_follower(environment, names):
+    """Return the leader, a connected follower, and one that reaches none of `names`."""
+    leader = get_leader_host(environment)
+    connected, disconnected = (h for h in environment.get_hosts("coordinator") if h is not leader)
+    environment.blocked_links |= {(disconnected.name, name) for name in names}
+    await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+    assert disconnected.view.node.instance not in leader.view.snapshot.live_nodes
+    return leader, connected, disconnected
+
+
+async def store_versions(leader, count):
+    job, blob_replicator = leader.view.snapshot.jobs[JOB_ID], leader.service.replicator
+    blobs = await blob_replicator.read_blobs(JOB_ID, job.latest, job.latest.digests)
+    publication = Publication(job.latest, blobs)
+    calls = (blob_replicator.store_publication(job, publication) for _ in range(count))
+    return await asyncio.gather(*calls)
+
+
+def test_slow_majority_stores_every_version_and_a_dead_coordinator_gets_no_blob(monkeypatch):
+    async def check_cluster(environment):
+        names = [ETCD, *environment.hosts]
+        leader, follower, dead = await disconnect_follower(environment, names)
+        write_blob, disk = follower.service.replicator.write_local_blob, asyncio.Lock()
+        call, blob_counts = Connection.call, Counter()
+
+        async def write_slowly(blob_id, content):
+            async with disk:
+                await asyncio.sleep(NODE_TIMEOUT_SECONDS / 4)
+            await write_blob(blob_id, content)
+
+        async def count_blobs(connection, peer_url, request):
+            blob_counts[peer_url] += isinstance(request, PutBlob)
+            return await call(connection, peer_url, request)
+
+        monkeypatch.setattr(follower.service.replicator, "write_local_blob", write_slowly)
+        monkeypatch.setattr(Connection, "call", count_blobs)
+        for expected in await store_versions(leader, VERSION_COUNT):
+            assert {key.rpartition("/")[2] for key in expected} == {leader.name, follower.name}
+        digests = leader.view.snapshot.jobs[JOB_ID].latest.digests
+        assert blob_counts[follower.name] == VERSION_COUNT * len(set(digests))
+        assert blob_counts[dead.name] == 0
+
+    run_scenario(check_cluster)
+
+
+def test_coordinator_without_heartbeats_still_completes_a_majority():
+    async def check_cluster(environment):
+        leader, follower, silent = await disconnect_follower(environment, [ETCD])
+        environment.blocked_links.add((leader.name, follower.name))
+        [expected] = await store_versions(leader, 1)
+        assert {key.rpartition("/")[2] for key in expected} == {leader.name, silent.name}
+
+    run_scenario(check_cluster)
