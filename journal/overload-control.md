@@ -92,6 +92,7 @@ With the nodes' transport alone, TLS, loopback and two of four receivers paused,
 |---|---|
 | At most two versions of 4 MiB or more are in transit to one coordinator. The others wait in order, before their timeouts start. | The first ones finish. With one, a link would be idle during each fsync. Smaller versions do not wait, so a large job cannot delay them. |
 | A coordinator without heartbeats gets blobs only after it has answered a probe. | A dead one then costs no encryption, no buffers and no position in the queue. Skipping it would fail if it only lacks etcd and the majority needs it. |
+| A waiting version probes its coordinator after each `node_timeout_seconds`, and fails without an answer. | The first queue lacked this, so the versions for a lost coordinator timed out two at a time. On the virtual clock, with one follower cut off and the other refusing for 1 s, the last of 24 was stored after 72 s. It is now 8.6 s, and 6.3 s without a queue. A slot can be idle until a probe's reply, which was not measured. |
 | A cancelled or timed-out blob or checkpoint resets its connection. | A closed TLS connection keeps sending, and keeps its buffers for up to 30 s. |
 
 Longer timeouts were not built: all versions would still finish together and late, and a real failure would be found later. A version is still fsynced on a majority before it is published.
@@ -99,7 +100,7 @@ Longer timeouts were not built: all versions would still finish together and lat
 On the virtual clock, 24 versions for a follower with a slow disk timed out before, and now each blob is sent once (`tests/state_machine/test_blob_transfers.py`).
 
 A local cluster ran `benchmarks.portfolio --cohorts 12x6` on six shared cores. Two coordinators were paused. A third was paused for 55 s, and then ran for 30% of the time.
-One run each, with all three changes together, and no version was verified:
+One run each, with all changes together but the probes of waiting versions, and no version was verified:
 
 | In the next 45 s | Before | After |
 |---|---|---|

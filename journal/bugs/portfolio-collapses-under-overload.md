@@ -18,6 +18,18 @@ All jobs sent their versions to all coordinators at once, and every transfer tim
 - A leader whose peers answer late resigns, and all its jobs move to one coordinator that is as busy.
 - A coordinator that catches up asks the lost ones first whether a blob still exists, and waits for their timeout.
 
+In those 14 s the process used 1.02 cores, of which 0.04 were in the kernel, so other threads did almost nothing. These causes did not appear, in one run each:
+
+| Suspect | Check | Result |
+|---|---|---|
+| A retry or wait that returns at once, in catch-up, `StoreVersion`, hedged calls or elections | The virtual clock, with 23 blocked jobs of a tiny model, six aggregators, two of five coordinators cut off, and a third that stores nothing, for 112 s | At most 0.04 s of CPU per second on a coordinator without jobs. The task count did not grow, and all jobs resumed after the partition. |
+| TLS buffers of stalled or cancelled connections | uvloop on loopback, 60 blobs of 16 MiB to a paused peer, and 60 replies of 8 MiB to a paused reader | At most 4% of a core at either end. This had the connection resets, which the sixth run lacked. |
+| Job status and the operator client's probes | By reading | The observer sends at most 12 requests a second, and its stalled requests share one series of probes. |
+| The dashboard's tasks, the health monitor and etcd's client | By reading | Each loop sleeps, or waits for a reply or a snapshot. |
+
+The checks lacked full-size job records, the heartbeats of a large cluster, and a fragmented heap of 3 GB.
+The logs end before the lost coordinators return, so they do not show why no verification finished. `verify_languages` has one deadline for all jobs, and reports a slow job like one without an answer.
+
 **Next.** Repeat the sixth run, and profile the remaining coordinators during the loss.
 
 ## While the fleet arrives

@@ -8,6 +8,7 @@ import pytest
 from rookfl.coordinator.replication import replicator
 from rookfl.core.versions.publication import Publication
 from rookfl.node.peers.lifecycle import PutBlob
+from rookfl.protocol.errors import UnavailableError
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, Connection
 from tests.state_machine.scenarios import get_leader_host, run_scenario
@@ -18,6 +19,19 @@ VERSION_COUNT = 24
 @pytest.fixture(autouse=True)
 def treat_versions_as_large(monkeypatch):
     monkeypatch.setattr(replicator, "_MIN_QUEUED_SIZE", 0)
+
+
+@pytest.fixture
+def blob_counts(monkeypatch):
+    """The number of `PutBlob` requests by peer URL."""
+    call, counts = Connection.call, Counter()
+
+    async def count_blobs(connection, peer_url, request):
+        counts[peer_url] += isinstance(request, PutBlob)
+        return await call(connection, peer_url, request)
+
+    monkeypatch.setattr(Connection, "call", count_blobs)
+    return counts
 
 
 async def disconnect_follower(environment, names):
@@ -38,24 +52,21 @@ async def store_versions(leader, count):
     return await asyncio.gather(*calls)
 
 
-def test_slow_majority_stores_every_version_and_a_dead_coordinator_gets_no_blob(monkeypatch):
+def test_slow_majority_stores_every_version_and_a_dead_coordinator_gets_no_blob(
+    monkeypatch, blob_counts
+):
     async def check_cluster(environment):
         names = [ETCD, *environment.hosts]
         leader, follower, dead = await disconnect_follower(environment, names)
         write_blob, disk = follower.service.replicator.write_local_blob, asyncio.Lock()
-        call, blob_counts = Connection.call, Counter()
 
         async def write_slowly(blob_id, content):
             async with disk:
                 await asyncio.sleep(NODE_TIMEOUT_SECONDS / 4)
             await write_blob(blob_id, content)
 
-        async def count_blobs(connection, peer_url, request):
-            blob_counts[peer_url] += isinstance(request, PutBlob)
-            return await call(connection, peer_url, request)
-
         monkeypatch.setattr(follower.service.replicator, "write_local_blob", write_slowly)
-        monkeypatch.setattr(Connection, "call", count_blobs)
+        blob_counts.clear()
         for expected in await store_versions(leader, VERSION_COUNT):
             assert {key.rpartition("/")[2] for key in expected} == {leader.name, follower.name}
         digests = leader.view.snapshot.jobs[JOB_ID].latest.digests
@@ -71,5 +82,30 @@ def test_coordinator_without_heartbeats_still_completes_a_majority():
         environment.blocked_links.add((leader.name, follower.name))
         [expected] = await store_versions(leader, 1)
         assert {key.rpartition("/")[2] for key in expected} == {leader.name, silent.name}
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("has_heartbeats", [False, True])
+def test_queue_of_an_unreachable_coordinator_does_not_delay_retries(blob_counts, has_heartbeats):
+    async def check_cluster(environment):
+        leader = get_leader_host(environment)
+        follower, silent = (h for h in environment.get_hosts("coordinator") if h is not leader)
+        names = [leader.name] if has_heartbeats else [leader.name, ETCD]
+        environment.blocked_links |= {(silent.name, name) for name in names}
+        follower.disk.failing_job_id = JOB_ID
+
+        async def check_failure():
+            with pytest.raises(UnavailableError):
+                await store_versions(leader, 1)
+
+        blob_counts.clear()
+        await asyncio.gather(*(check_failure() for _ in range(VERSION_COUNT)))
+        # Each further pair of transfers would have cost the versions behind it a timeout.
+        digests = leader.view.snapshot.jobs[JOB_ID].latest.digests
+        assert blob_counts[silent.name] == 2 * len(set(digests))
+        environment.blocked_links.clear()
+        for expected in await store_versions(leader, VERSION_COUNT):
+            assert {key.rpartition("/")[2] for key in expected} == {leader.name, silent.name}
 
     run_scenario(check_cluster)

@@ -4,8 +4,8 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
-from contextlib import nullcontext
+from collections.abc import AsyncIterator, Iterable, Mapping
+from contextlib import asynccontextmanager, nullcontext
 from functools import partial
 
 import msgspec
@@ -272,9 +272,24 @@ class BlobReplicator:
             # It may only lack etcd. If it is down, no blob is encrypted or buffered for it.
             await send_probe(self._transport, node)
         is_queued = is_remote and sum(len(blobs[digest]) for digest in digests) >= _MIN_QUEUED_SIZE
-        async with self._transfer_slots[name] if is_queued else nullcontext():
+        async with self._hold_transfer_slot(name) if is_queued else nullcontext():
             # The transfers, digests and fsyncs of the blobs overlap.
             return set(await call_all(put_blob, digests))
+
+    @asynccontextmanager
+    async def _hold_transfer_slot(self, name: str) -> AsyncIterator[None]:
+        """Probe coordinator `name` while waiting, or its queue would time out slot by slot."""
+        slots = self._transfer_slots[name]
+        acquisition = start_task(slots.acquire())
+        try:
+            while not acquisition.done():
+                await asyncio.wait([acquisition], timeout=self._view.timeout_seconds)
+                if not acquisition.done() and (node := self._view.snapshot.nodes.get(name)):
+                    await send_probe(self._transport, node)
+            yield
+        finally:
+            if not acquisition.cancel():
+                slots.release()
 
     async def _put_blob(self, name: str, blob_id: BlobId, content: bytes) -> str:
         """Return the instance of coordinator `name` that has stored the blob."""
