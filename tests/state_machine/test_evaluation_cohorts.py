@@ -181,8 +181,8 @@ def test_entry_job_with_an_arm_invites_routed_devices_by_their_share(routed_arm)
         fleet.add_group(150, "es")
         await fleet.start_evaluation(ENTRY_ID, "evaluate")
         await wait_until(lambda: fleet.evaluator_counts)
-        store = fleet.environment.get_hosts("coordinator")[0].view.store
-        cohort = await read_cohort(store, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
+        view = fleet.environment.get_hosts("coordinator")[0].view
+        cohort = await read_cohort(view, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
         # The standard deviation is 0.065.
         masks = decode_dimensions(cohort.dimensions)["locale"].create_masks()
         assert masks["es"].mean() == pytest.approx(0.5, abs=0.2)
@@ -215,8 +215,8 @@ def test_sample_omits_the_routed_arm_that_the_entry_job_does_not_target():
 async def select_evaluation_cohort(fleet):
     await fleet.start_evaluation(ENTRY_ID, "evaluate")
     await wait_until(lambda: fleet.evaluator_counts)
-    store = fleet.environment.get_hosts("coordinator")[0].view.store
-    return await read_cohort(store, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
+    view = fleet.environment.get_hosts("coordinator")[0].view
+    return await read_cohort(view, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
 
 
 @pytest.mark.parametrize(
@@ -313,8 +313,8 @@ def test_evaluation_has_the_groups_of_a_new_stratum_attribute():
         await fleet.commands.update_config(ENTRY_ID, "update", {"stratum_attributes": ["tier"]})
         await fleet.start_evaluation(ENTRY_ID, "evaluate")
         await wait_until(lambda: fleet.evaluator_counts)
-        store = fleet.environment.get_hosts("coordinator")[0].view.store
-        cohort = await read_cohort(store, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
+        view = fleet.environment.get_hosts("coordinator")[0].view
+        cohort = await read_cohort(view, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
         assert decode_dimensions(cohort.dimensions)["attributes.tier"].values == ["low"]
 
     run_fleet(check_fleet)

@@ -8,6 +8,7 @@ import pytest
 
 from rookfl.tensors import encode_tensors
 from testkit.jobs import Device, Job, create_config
+from testkit.waiting import wait_until
 
 UPDATE_SIZE = 2**20
 BODY = encode_tensors({"w": np.ones(UPDATE_SIZE // 4, np.float32) / 1024})
@@ -54,4 +55,5 @@ async def test_memory_is_flat_over_200_rounds_and_one_large_round(create_cluster
     job.devices += [Device(job, f"added-{index}") for index in range(180)]
     assert (await run_round(job, 200)).update_count == 200
     assert measure_usage(cluster)[0] - final_bytes < 100 * UPDATE_SIZE
-    assert not list(cluster.directory.glob("**/.temporary/*"))
+    # A coordinator outside the storing majority writes the last version after its publication.
+    await wait_until(lambda: not list(cluster.directory.glob("**/.temporary/*")))
