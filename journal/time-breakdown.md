@@ -204,7 +204,7 @@ The machines are the fifth run's, with 6 cores where 4 were saturated, and a thi
 
 ## The sixth run: faster, until the region is lost
 
-One run at 82db65cd, with the fifth run's schedule. **No version was verified,** since the coordinators answered no verification within 120 s of the partition's end. The hosts took up to half of the farthest coordinator's time.
+One run at 82db65cd, with the fifth run's schedule. **No version was verified,** since no job's verification finished within the 120 s that all shared. The hosts took up to half of the farthest coordinator's time.
 
 | | Fifth run | Sixth run |
 |---|---|---|
@@ -221,3 +221,43 @@ After the loss every commit needed the farthest coordinator. The other two's loo
 
 Rounds now [close on received updates](regional-rounds.md) and the sum has [warm connections](peer-transfers.md), but the optimizer lost a rule that saved rounds. Loopback shows neither wait. **What is the time to target against d4def0b now?**
 That needs the fourth question's machines and processes, with both builds in turn.
+
+## Against d4def0b again: 0.64 of its time
+
+Both builds ran in turn on one set of machines, with seed 7, after a discarded run of each. The new one is 9ce836d4. The hosts took 6 to 10 of the servers' 68 cores.
+
+| In this order | Seconds | Rounds | Seconds per round | Phone GB | Server CPU-seconds per round | Verified |
+|---|---|---|---|---|---|---|
+| d4def0b | 266 | 20 | About 12.6 | 204 | 219 | No: I stopped the verification |
+| **New** | **168** | 19 | 8.3 | 174 | 136 | Yes |
+| d4def0b | 262 | 18 | 13.7 | 185 | 251 | Yes |
+| **New** | **154** | 18 | 7.9 | 160 | 136 | Yes |
+| d4def0b | 241 | 19 | 12.0 | 194 | 218 | Yes |
+| **New** | **179** | 19 | 8.8 | 170 | 142 | Yes |
+
+The medians are **0.64 of the time, 0.88 of the bytes and 0.62 of the CPU time per round.** All three goals are missed. Against the fourth question's runs, on other machines, a round is about 1 s shorter,
+and the target needs one round more, probably for the [rule that diverged](bugs/value-powers-make-bigram-diverge.md). The bytes per round rose from 8.4 to 9.0 GB, which I did not examine.
+
+The second new run took 154 s, against a limit of 87 s. Medians of its rounds 3 to 18:
+
+| Phase | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| Assigned | 0.37 | 1.36 | 3.44 | 2.08 |
+| Downloaded | 1.86 | 2.78 | 5.36 | 2.58 |
+| Uploaded | 3.54 | 4.33 | 6.14 | 1.81 |
+| Closed | | | 6.13 | |
+| Last checkpoint committed | 7.05 | 7.27 | 7.43 | 0.16 |
+| Version derived | 7.38 | 7.47 | 7.50 | 0.03 |
+| The next round is open | | | 7.93 | |
+
+**The close to the opening fell from 2.6 to 1.8 s, but the close came no sooner.** The estimate of 7.2 s per round assumed that the committed quorum had held the close back. The plan does too: its budget was 5.1 s, and its close 5.8 s.
+
+### What stands in the way now
+
+| Seconds per round | Measurement | What it needs |
+|---|---|---|
+| 1.4 | A counted phone works for 1.55 s and waits for 1.4 s, of which 1.1 s are its download. The slowest tenth waits 2.4 s, and the plan follows those arrivals. | Downloads that do not share twelve loops with the assignments, or more aggregators per job |
+| 1.8 | The close comes that long after 90% have uploaded. | Less waiting for the slow links, as above. An earlier close would drop their dialects. |
+| 0.9 | The close to the opening, against 0.9 s: 0.2 s to close the shards, 0.5 for the sum, 0.35 for the step, 0.3 for the store and two commits. | A sum that is mostly sent before the close |
+
+The first two overlap. Half of d4def0b's time needs rounds of 6.3 s.
