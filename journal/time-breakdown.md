@@ -238,7 +238,11 @@ Both builds ran in turn on one set of machines, with seed 7, after a discarded r
 The medians are **0.64 of the time, 0.88 of the bytes and 0.62 of the CPU time per round.** All three goals are missed. Against the fourth question's runs, on other machines, a round is about 1 s shorter,
 and the target needs one round more, probably for the [rule that diverged](bugs/value-powers-make-bigram-diverge.md). The bytes per round rose from 8.4 to 9.0 GB, which I did not examine.
 
-The second new run took 154 s, against a limit of 87 s. Medians of its rounds 3 to 18:
+On one idle 32-core machine, `benchmarks.time_to_target --seed 7 --process-count 22` took 295, 320 and 278 s at d4def0b with its patch, and 231, 223 and 230 s at c5525920, alternated: **0.78.**
+The rounds were 33, 35 and 33 against 32, 31 and 31, and the bytes 367 against 312 GB in the median. All six were verified. The new ones are invalid, since their simulator was saturated,
+and had 4,756 to 13,265 failed check-ins where d4def0b had none, which I did not examine.
+
+The second new run on separate machines took 154 s, against a limit of 87 s. Medians of its rounds 3 to 18:
 
 | Phase | Half | 90% | Last | Long tail |
 |---|---|---|---|---|

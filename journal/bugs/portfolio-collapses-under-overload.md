@@ -8,7 +8,7 @@ Status: open
 |---|---|---|---|
 | Third, f0af6e8b | 21 versions and 16 abandoned attempts in 215 s | Not reached | None |
 | Fifth, 6843ffa2 | Rounds of 18 to 52 s, and up to 18 jobs on one coordinator | A common stall of 50 s | 84 of about 300 versions |
-| Sixth, 82db65cd | Rounds of 19 to 31 s, and no abandoned attempt | Almost no version for two minutes | None: the coordinators did not answer in 120 s |
+| Sixth, 82db65cd | Rounds of 19 to 31 s, and no abandoned attempt | Almost no version for two minutes | None finished within the 120 s that all jobs shared |
 
 ## After a region's loss
 
