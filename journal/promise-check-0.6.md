@@ -74,3 +74,13 @@ The reference now stores the error in every step and applies it by the current s
 Most follow a deliberate change, such as the omission of a query's invalid values. Two matter more. `test_closing_from_arrivals.py` expects the earlier close, as designed.
 `test_device_penalties.py` dropped the expected failure that required an amplification of at most 3. The product still misses that,
 and [the bug](bugs/scattered-unused-values-are-amplified.md) is now called a limit.
+
+## The unchanged fault test
+
+Each run had nine cores of a busy Xeon. These are all that were started.
+
+| `python -m tests.robustness` | Commit | Violations |
+|---|---|---|
+| Seeds 8401 to 8405 | 82db65cd | 0 |
+| Seeds 8406 to 8410 | 77a5a265 | 0 |
+| `key_holders`, `replaced_disks`, `damaged_disks`, `rolling_restart`, `selectors`, `impaired`, `overload` and `reopening` | 8ec5a528 | 0 |

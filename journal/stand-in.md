@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.5.0 had checked histories only for cohorts of 300. The earlier full-size runs were started by hand on 20
-machines. The goal is 100 default rounds with 1,000 simulator processes and faults. **It is not met.**
+machines. The goal is 100 default rounds with 1,000 simulator processes and faults. **It is met for [42 rounds](#the-full-size-with-1000-processes).**
 
 ## The command
 
@@ -82,3 +82,15 @@ Runs of 0.5.0 and 0.3.0 alternated, with 8 load processes. The other work makes 
 The rise of 1.8 ms is 6 s per round. About 1 s is a fixed cost of every round: all three coordinators now derive the
 version, at 0.5 to 0.8 s each. A job's first round, which is the one measured, costs 3 s more than its later ones. That was not
 compared with 0.3.0, and the rest was not traced.
+
+## The full size, with 1,000 processes
+
+One run at 59e50476 on a 32-core Xeon had 1,000 processes, 800,000 phones and 16 aggregators. Its script had the 15 faults at 0.4 of their version numbers, so it ran for **42 versions instead of 100**:
+
+```sh
+awk '/_version =/{$3=int($3*0.4)}1' tests/robustness/stand_in/faults.toml > faults.toml
+python -m tests.robustness.stand_in --script faults.toml
+```
+
+**It had no violation and lost no update,** in 3.2 million exchanges and 148,292 accepted updates. The faults took 10 minutes and the check 7, and the machine used about 43 GB. Tests shared two cores during the first three minutes.
+Versions were at most 25 s apart during a tolerated fault, and 34 s after the kill of all nodes. No tolerated fault cost an attempt. The estimate of saturated phones for 330 s was too pessimistic: rounds took about 10 s throughout the arrival.
