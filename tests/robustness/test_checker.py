@@ -981,6 +981,8 @@ def test_small_slice_does_not_excuse_a_round_without_a_quorum(secure_history):
 def test_one_phone_in_two_sums_of_a_model_is_caught(secure_history, has_same_model):
     index = HistoryIndex(secure_history)
     first, second = (index.attempts[item.round_id] for item in index.manifests[1:3])
+    # After a rollback, this phone may really have trained the second round's model.
+    index.attempts = {item.round_id: index.attempts[item.round_id] for item in index.manifests[1:3]}
     entry = index.manifests[1].updates[0]
     second.uploads = [item for item in first.uploads if item.update_id == entry.update_id]
     index.manifests[2] = replace(index.manifests[2], updates=[entry])
