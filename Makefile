@@ -17,9 +17,9 @@ install: $(INSTALLED)
 demo: install
 	$(BIN)/rookfl demo
 
-# The linters, and the tests that start no cluster.
+# The linters and the unit tests.
 check: lint programs
-	$(BIN)/pytest --numprocesses auto --dist worksteal tests/unit tests/state_machine
+	$(BIN)/pytest --numprocesses auto --dist worksteal tests/unit
 
 test: lint programs $(FLOWER_INSTALLED)
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist worksteal

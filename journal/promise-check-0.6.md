@@ -84,3 +84,5 @@ Each run had nine cores of a busy Xeon. These are all that were started.
 | Seeds 8401 to 8405 | 82db65cd | 0 |
 | Seeds 8406 to 8410 | 77a5a265 | 0 |
 | `key_holders`, `replaced_disks`, `damaged_disks`, `rolling_restart`, `selectors`, `impaired`, `overload` and `reopening` | 8ec5a528 | 0 |
+| Seeds 8411 to 8416, `close` and `job_leaders`, after the last fixes and on ten cores | c796bb2d | 0 |
+| `reopening` again | c796bb2d | 0 |
