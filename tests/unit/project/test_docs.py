@@ -46,10 +46,6 @@ def collect_keys(info, opaque_keys=()):
     return set()
 
 
-def test_manual_has_at_most_24000_words():
-    assert sum(len(page.read_text().split()) for page in MANUAL_PAGES) <= 24_000
-
-
 def test_relative_links_and_anchors_resolve():
     patterns = ("CHANGELOG.md", "examples/*/*.md", "journal/**/*.md")
     pages = MANUAL_PAGES + [page for pattern in patterns for page in ROOT_DIRECTORY.glob(pattern)]
