@@ -4,8 +4,6 @@ from rookfl.core.records import migrations
 
 
 def downgrade_config(config, format_version):
-    """The inverse of `upgrade_config`. Raises `ValueError` for a setting that the format lacks."""
+    """The inverse of `upgrade_config`."""
     defaults = migrations._create_defaults(config, config.format_version)
-    downgraded = migrations._convert_config(config, format_version, [defaults])
-    migrations.check_config_format(downgraded)
-    return downgraded
+    return migrations._convert_config(config, format_version, [defaults])

@@ -17,7 +17,7 @@ from testkit.deployment import run_rookfl
 
 ROOT_DIRECTORY = Path(__file__).parents[1]
 # By stored format, the last release that writes it.
-RELEASE_COMMITS = {2: "3d137c9", 3: "89660e7", 4: "1cf5af5", 5: "d4def0b"}
+RELEASE_COMMITS = {2: "3d137c9", 3: "89660e7", 4: "1cf5af5", 5: "d4def0b", 6: "deead80c"}
 DEVICE_COUNT = 24
 SETTINGS = {
     "cohort_size": DEVICE_COUNT,

@@ -3,7 +3,6 @@
 import contextlib
 import logging
 
-from rookfl.core.formats import FORMAT_VERSION
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import Snapshot
@@ -22,13 +21,6 @@ class ClusterKeyGuard:
         self._reason = f"{view.node.name} has not compared its cluster.key with the cluster's yet"
 
     def find_exclusion(self) -> str | None:
-        view = self._view
-        if view.node.role == "selector" and view.snapshot.format_version < FORMAT_VERSION:
-            # An earlier release cannot decode its registration.
-            return f"{view.node.name} is a selector, and waits until every node is upgraded"
-        return self._find_key_exclusion()
-
-    def _find_key_exclusion(self) -> str | None:
         is_recorded = self._view.snapshot.values.get(records.CLUSTER_KEY_ID_KEY) == self._value
         return None if is_recorded else self._reason
 
@@ -37,7 +29,7 @@ class ClusterKeyGuard:
         view, key = self._view, records.CLUSTER_KEY_ID_KEY
         while True:
             await view.events.changed.wait()
-            if not (view.is_connected and self._find_key_exclusion()):
+            if not (view.is_connected and self.find_exclusion()):
                 continue
             snapshot = view.snapshot
             if key in snapshot.values:

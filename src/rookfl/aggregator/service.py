@@ -24,7 +24,7 @@ from rookfl.aggregator.uploads.handler import UpdateService
 from rookfl.auth.key_rings import KeyRing
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.node.peers import PeerRequest
-from rookfl.node.peers.control import GetActivity, ReadState
+from rookfl.node.peers.control import GetActivity
 from rookfl.node.peers.downloads import (
     GetBlob,
     GetDerivedFile,
@@ -179,8 +179,5 @@ class Aggregator:
                 return msgspec.msgpack.encode(reports)
             case GetActivity():
                 return msgspec.msgpack.encode(self.counters.get_activity(request.sequence))
-            case ReadState():
-                self.view.request_read()
-                return b""
         message = f"an aggregator does not serve {type(request).__name__}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message)

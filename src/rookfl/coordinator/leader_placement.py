@@ -75,7 +75,7 @@ class LeaderPlacement:
         now, jobs = self._view.clock.get_time(), []
         for job_id in sorted(self._job_ids | snapshot.job_leaders.keys()):
             job = snapshot.jobs.get(job_id)
-            load = job_leaders.estimate_load(job, now) if job and job.is_upgraded else 0.0
+            load = job_leaders.estimate_load(job, now) if job else 0.0
             if not load:
                 self._job_ids.discard(job_id)
             if job and (load or job_id in snapshot.job_leaders):

@@ -48,8 +48,10 @@ async def yield_leadership(view: ClusterView) -> None:
     while True:
         await view.events.changed.wait()
         snapshot = view.snapshot
-        is_leader = snapshot.leader.instance == view.node.instance
-        if is_leader and (successor := find_unupgraded_coordinator(snapshot)):
+        successor = find_unupgraded_coordinator(snapshot)
+        # A leader of the previous release gives no job to a coordinator that has resigned.
+        view.status.awaits_upgrade = successor is not None
+        if successor and snapshot.leader.instance == view.node.instance:
             logger.info("handing the leadership to %s until it is upgraded", successor.name)
             with contextlib.suppress(UnavailableError):
                 await view.commit(

@@ -159,7 +159,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
 
     # Below `FORMAT_VERSION` in an earlier release's manifests, and until a job is upgraded.
     format_version: int = FORMAT_VERSION
-    # The format from which the job was upgraded. It still decides the roles of the tensors.
+    # Of a job from formats 2 to 5. That format still decides the roles of the tensors.
     initial_format_version: int | None = None
 
     def __post_init__(self) -> None:

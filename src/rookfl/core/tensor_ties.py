@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.config import FORMAT_VERSION, JobConfig
+from rookfl.core.config import JobConfig
 from rookfl.tensors import InvalidModelError, Metadata, Tensors, matches_any_pattern
 from rookfl.tensors.role_inference import Roles, decode_roles
 
@@ -58,8 +58,7 @@ def check_ties(config: JobConfig, model: Tensors, metadata: Metadata, roles: Rol
                 raise InvalidModelError(
                     f"tied_tensors groups {first!r} and {name!r}, whose values or roles differ"
                 )
-    # During an upgrade, a job of format 5 cannot store a declaration.
-    if not config.privacy or config.format_version < FORMAT_VERSION:
+    if not config.privacy:
         return
     # `save_module` writes both keys, and stores a tied weight once.
     declared = {*tied_counts, *(decode_roles(metadata) if metadata.get("format") == "pt" else ())}

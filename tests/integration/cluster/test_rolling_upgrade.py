@@ -10,7 +10,6 @@ import tomli_w
 
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import FORMAT_VERSION
-from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, encode_values, list_update_ids
 from testkit.released_devices import TARGET
 from testkit.releases import (
@@ -32,10 +31,10 @@ OPEN_ROUND_SETTINGS = SETTINGS | {
 }
 
 
-async def create_released_job(prefix, cluster, transport, settings, seed=0):
+async def create_released_job(prefix, cluster, transport, settings):
     job, directory = Job(cluster, transport), cluster.directory
     model_file, config_file = directory / "model.safetensors", directory / "job.toml"
-    weight = np.random.default_rng(seed).normal(0, 0.3, TARGET.shape)
+    weight = np.random.default_rng(0).normal(0, 0.3, TARGET.shape)
     model_file.write_bytes(encode_values({"weight": weight}))
     config_file.write_text(tomli_w.dumps(settings))
     options = f"--model={model_file}", f"--config={config_file}", f"--job-id={job.job_id}"
@@ -67,6 +66,12 @@ async def wait_for_versions(job, version_count):
     return version
 
 
+async def check_served_release(job, expected):
+    reply = await Device(job, "reader").client.get_release()
+    assert (reply.release, reply.signature) == (expected.release, expected.signature)
+    assert reply.model.digest == expected.model.digest
+
+
 async def wait_until_blocked(job, text):
     async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
         while True:
@@ -93,8 +98,9 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
         async with run_released_devices(prefix, job) as receipt_ids:
             await wait_for_versions(job, 2)
             arguments = "release", "create", job.job_id, "--version=1", "--skip-gate"
-            output = await run_rookfl(*arguments, f"--cluster={cluster.directory}", expected_code=1)
-            assert "every coordinator are upgraded" in output
+            await run_release(prefix, cluster.directory, *arguments)
+            served_release = await Device(job, "reader").client.get_release()
+            assert served_release.model.version == 1
             leader = (await job.operator.get_cluster()).leader
             follower, last_coordinator = set(cluster.coordinator_names) - {leader}
             *aggregators, last_aggregator = cluster.aggregator_names
@@ -112,6 +118,7 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
                 await wait_for_versions(job, 2)
                 records.append(await interrupt_node(job, *fault))
                 await wait_for_versions(job, 2)
+                await check_served_release(job, served_release)
             assert (await job.operator.get_cluster()).leader == last_coordinator
 
             await upload_update()
@@ -128,6 +135,7 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
             latest_version = await wait_for_versions(job, 3)
             await wait_for_versions(job, 1)
 
+        await check_served_release(job, served_release)
         await slow_job.wait_for_values(1)
         assert await slow_job.get_update_ids(1) == list_update_ids(receipts)
         assert (await verify_versions(slow_job, 1))[0].format_version == RELEASED_FORMAT
@@ -155,10 +163,8 @@ async def test_secure_job_keeps_its_apps_and_the_devices_of_its_earlier_sums(tmp
     cluster.command_prefixes = dict.fromkeys(names, prefix)
     # Each sum has nearly all devices, so no quorum of others is left after a rollback.
     settings = SETTINGS | {"secure_aggregation": {}, "quorum": 20, "max_cohort_size": 24}
-    coarse_settings = settings | {"adaptive_clipping": False, "max_example_count": 1000}
     with cluster:
         job = await create_released_job(prefix, cluster, transport, settings)
-        coarse_job = await create_released_job(prefix, cluster, transport, coarse_settings, seed=1)
         async with run_released_devices(prefix, job):
             await wait_for_versions(job, 2)
             for name in names:
@@ -169,7 +175,22 @@ async def test_secure_job_keeps_its_apps_and_the_devices_of_its_earlier_sums(tmp
         manifests = await verify_versions(job, latest_version)
         assert {item.format_version for item in manifests} == {RELEASED_FORMAT, FORMAT_VERSION}
 
-        async with run_released_devices(prefix, coarse_job):
-            await wait_until_blocked(coarse_job, "set adaptive_clipping = true")
-            await coarse_job.operator.update_config(coarse_job.job_id, {"adaptive_clipping": True})
-            await wait_for_versions(coarse_job, 1)
+
+async def test_coarse_secure_job_of_format_5_is_blocked_until_its_clipping_adapts(
+    tmp_path, transport
+):
+    prefix = create_release_prefix(RELEASE_COMMITS[5])
+    options = "--coordinators=1", "--aggregators=2", "--key-holders"
+    await run_release(prefix, tmp_path / "cluster", "cluster", "init", *options)
+    cluster = LocalCluster(tmp_path / "cluster")
+    cluster.command_prefixes = dict.fromkeys(cluster.node_names, prefix)
+    settings = SETTINGS | {"secure_aggregation": {}, "quorum": 20, "max_cohort_size": 24}
+    settings |= {"adaptive_clipping": False, "max_example_count": 1000}
+    with cluster:
+        job = await create_released_job(prefix, cluster, transport, settings)
+    cluster.command_prefixes = {}
+    with cluster:
+        async with run_released_devices(prefix, job):
+            await wait_until_blocked(job, "set adaptive_clipping = true")
+            await job.operator.update_config(job.job_id, {"adaptive_clipping": True})
+            await wait_for_versions(job, 1)

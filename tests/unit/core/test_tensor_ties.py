@@ -1,5 +1,7 @@
 """Which tensors a job ties, and the step that they take."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec import structs
@@ -158,9 +160,10 @@ def test_equal_tensors_that_need_no_declaration_are_separate(config, model, meta
 @pytest.mark.parametrize("earlier_round_count", [0, 2])
 def test_upgraded_job_keeps_its_inferred_ties_until_a_declaration(earlier_round_count):
     config, model = downgrade_config(PRIVATE, 5), MODEL | {"a": -TABLE, "b": -TABLE}
-    version = publish_rounds(
-        create_initial_version("job", config, model), config, earlier_round_count
-    )
+    # Format 5 required no declaration.
+    with mock.patch("rookfl.core.tensor_roles.check_ties"):
+        version = create_initial_version("job", config, model)
+    version = publish_rounds(version, config, earlier_round_count)
     config = upgrade_config(config)
     model = get_model(version := publish_rounds(version, config))
     assert np.array_equal(*map(model.get, NAMES))

@@ -13,7 +13,7 @@ from hypothesis import strategies as st
 from rookfl.auth.key_rings import KeyRing
 from rookfl.core.records.identifiers import BlobId
 from rookfl.node import send_progress
-from rookfl.node.peers.control import ReadState
+from rookfl.node.peers.control import GetAttempts
 from rookfl.node.peers.decoding import decode_request, receive_request
 from rookfl.node.peers.lifecycle import PutBlob
 from rookfl.node.peers.selection import GetCandidates
@@ -176,7 +176,7 @@ async def test_poll_reaches_a_peer_without_websockets():
 
 async def test_small_request_times_out():
     with pytest.raises(UnavailableError):
-        await call_peer(ReadState(), delay_seconds=60, timeout_seconds=0.1)
+        await call_peer(GetAttempts("", 0), delay_seconds=60, timeout_seconds=0.1)
 
 
 async def test_cancelled_etcd_request_keeps_its_connection():

@@ -40,12 +40,12 @@ def test_stored_versions_are_rederived_bit_for_bit(blobs):
 
 def test_later_formats_are_refused(blobs):
     job = msgspec.msgpack.decode(JOB_RECORD)
-    with pytest.raises(ValueError, match="format_version 7"):
-        decode_job(msgspec.msgpack.encode(job | {"format_version": 7}))
+    with pytest.raises(ValueError, match="format_version 8"):
+        decode_job(msgspec.msgpack.encode(job | {"format_version": 8}))
     manifest = msgspec.json.decode(blobs[decode_job(JOB_RECORD).latest.manifest_digest])
     for decode in (decode_manifest, decode_manifest_updates):
-        with pytest.raises(ValueError, match="format_version 7"):
-            decode(msgspec.json.encode(manifest | {"format_version": 7}))
+        with pytest.raises(ValueError, match="format_version 8"):
+            decode(msgspec.json.encode(manifest | {"format_version": 8}))
 
 
 def test_format_1_job_continues_with_its_optimizer_state(blobs):

@@ -66,11 +66,9 @@ class CandidateService:
             return {}
         return pool.report_candidates(request.is_evaluation, request.active_round_id)
 
-    def take_slots(self, job_ids: Iterable[str] | None) -> Mapping[str, SlotReport | list[int]]:
+    def take_slots(self, job_ids: Iterable[str]) -> Mapping[str, SlotReport]:
         """Return the reply to `TakeSlots`."""
         logs = self._slot_logs
-        if job_ids is None:
-            return {job_id: list(log.take_report().seen_slots) for job_id, log in logs.items()}
         reports = {job_id: logs[job_id].take_report() for job_id in job_ids if job_id in logs}
         if self._view.clock.get_time() < self._overloaded_until:
             return {key: structs.replace(item, is_overloaded=True) for key, item in reports.items()}

@@ -158,10 +158,9 @@ class CheckpointStore:
 
     async def _send_parts(self, node: Node, checkpoint: PutCheckpoint) -> bytes:
         """Return the instance that has received every part, or no bytes."""
-        content, job = checkpoint.content, self._view.snapshot.jobs.get(checkpoint.job_id)
+        content = checkpoint.content
         count = min(_MAX_PART_COUNT, len(content) // _MIN_PART_SIZE)
-        # An aggregator of format 5 takes no parts.
-        if count < 2 or not (job and job.is_upgraded):
+        if count < 2:
             return await self._transport.call(node.peer_url, checkpoint)
         parts = [
             PutCheckpointPart(checkpoint.key, index, count, content[span])

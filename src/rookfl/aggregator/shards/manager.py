@@ -67,7 +67,7 @@ class ShardManager:
         """Start the drain, which this node would otherwise learn of from its next read."""
         key = request.job_id, request.round_id, request.index
         owned = self._shards.get(key)
-        if owned is None or request.epoch not in (None, owned[0].head.epoch):
+        if owned is None or request.epoch != owned[0].head.epoch:
             raise UnavailableError(
                 f"{self._view.node.name} does not own shard {request.index} "
                 f"in epoch {request.epoch}"

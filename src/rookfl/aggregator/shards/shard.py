@@ -19,7 +19,6 @@ from rookfl.aggregator.tasks import Addition, Report
 from rookfl.auth.tickets import Ticket
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.masked_updates import sum_slice_weights
-from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierCause, OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
@@ -402,8 +401,7 @@ class Shard:
                 content = await self._checkpoints.copy_checkpoint(parts)
             head = structs.replace(head, digest=await asyncio.to_thread(compute_digest, content))
             self._encoded, self._log.base_digest = (report_count, head, content), head.digest
-            # An aggregator of format 5 cannot apply one.
-            if increment and self.context.config.format_version == FORMAT_VERSION:
+            if increment:
                 self._increments = {head.digest: increment.encode_if_smaller(len(content))}
             return head, content
 

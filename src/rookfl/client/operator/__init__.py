@@ -20,7 +20,6 @@ from rookfl.client.operator.requests import encode_request
 from rookfl.client.operator.versions import VersionMethods
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.core.records.migrations import export_requested_config
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.queries import QueryResult
 from rookfl.core.records.releases import Gate, ModelFile, get_gate_baseline
@@ -36,6 +35,7 @@ from rookfl.protocol.evaluations import (
 )
 from rookfl.protocol.operator import JobStatus
 from rookfl.protocol.portfolio import PLAN_PATH, JobChange, Portfolio
+from rookfl.system.serialization.unknown_fields import export_fields
 
 _POLL_INTERVAL_SECONDS = 0.1
 _OBSTACLE_INTERVAL_SECONDS = 2.0
@@ -59,7 +59,7 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         """
         path = format_job_path(wire.JOB_PATH, job_id)
         form = aiohttp.FormData()
-        config_content = encode_request(export_requested_config(config))
+        config_content = encode_request(export_fields(config))
         form.add_field("config", config_content, filename="config.json")
         if model_content is not None:
             form.add_field("model", model_content, filename="model.safetensors")
@@ -81,7 +81,7 @@ class OperatorClient(VersionMethods, AdministrationMethods):
 
         `files` has the new jobs' vocabulary files to check, by their paths in `source`.
         """
-        tables = {job_id: export_requested_config(config) for job_id, config in configs.items()}
+        tables = {job_id: export_fields(config) for job_id, config in configs.items()}
         body = encode_request(Portfolio(tables, dict(files or {})))
         headers = {"Content-Type": "application/json"}
         return await self._client.fetch_message(

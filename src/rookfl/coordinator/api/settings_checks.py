@@ -14,9 +14,6 @@ from rookfl.core.privacy.rules import (
     find_undeclared_start,
 )
 from rookfl.core.records.evaluation import find_unresolved_range
-from rookfl.core.records.migrations import (
-    check_config_format,
-)
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.job_config import change_job_config, compute_changes
@@ -32,7 +29,6 @@ def change_settings(job: Job, changes: Mapping[str, Any], floor: PrivacyFloor) -
     refuse_stopped_job(job)
     try:
         config = change_job_config(job.next_config or job.config, changes)
-        check_config_format(config)
     except (ConfigError, ValueError) as error:
         raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
     _check_config(config, floor)

@@ -6,7 +6,6 @@ from rookfl.coordinator.evaluations.models import read_usable_version
 from rookfl.coordinator.evaluations.queue import add_evaluation, remove_evaluation
 from rookfl.coordinator.releases.artifacts import store_quantized_copy
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation, describe_version
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -72,6 +71,5 @@ class EvaluationCommands:
         )
         if not reference.is_quantized:
             return describe_version(source.job_id, record)
-        check_upgraded(self._view.snapshot)
         copy = await store_quantized_copy(self._replicator, job, source, record)
         return EvaluatedModel(source.job_id, record.version, copy.digest, copy.size, True)

@@ -28,7 +28,6 @@ def add_evaluation(
         message = f"job {job.job_id!r} is stopped; evaluate its versions on another job's devices"
         raise RefusalError(ErrorCode.JOB_FINISHED, message)
     for is_refused, reason in (
-        (job.is_secure and not job.is_upgraded, "can mask scores once every node is upgraded"),
         (not job.config.metrics, "has no metrics to evaluate"),
         (
             len(job.pending_evaluations) >= MAX_PENDING_EVALUATION_COUNT,

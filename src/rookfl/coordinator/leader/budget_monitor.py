@@ -98,9 +98,7 @@ class BudgetMonitor:
         statuses = {
             k: item for k, item in replies.items() if item and item.round_id == active.round_id
         }
-        # An aggregator of format 5 cannot reopen a shard.
-        if job.is_upgraded:
-            self.received = progress = _add_uncommitted_updates(snapshot, job, statuses)
+        self.received = progress = _add_uncommitted_updates(snapshot, job, statuses)
         prefetching_count = self._cohorts.count_prefetch_leases(active.round_id)
         working_count = prefetching_count + sum(item.working_count for item in statuses.values())
         is_unreachable = leases.is_quorum_unreachable(

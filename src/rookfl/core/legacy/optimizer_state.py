@@ -1,11 +1,11 @@
-"""Converts the optimizer's state of formats 2 to 5, which the first round of format 6 continues."""
+"""Converts the optimizer's state of formats 2 to 5, for the first round of a later format."""
 
 import math
 from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from rookfl.core.config import FORMAT_VERSION, JobConfig
+from rookfl.core.config import JobConfig
 from rookfl.core.legacy import model_step
 from rookfl.core.legacy.optimizers.untrained_start import restore_untrained_start
 from rookfl.core.records.manifest import Manifest
@@ -16,14 +16,13 @@ from rookfl.tensors.role_inference import Roles
 
 
 def select_state_loader(parent: Manifest) -> Callable[..., Tensors | None]:
-    is_current = parent.format_version == FORMAT_VERSION
-    return load_optimizer_state if is_current else convert_optimizer_state
+    return convert_optimizer_state if parent.format_version <= 5 else load_optimizer_state
 
 
 def convert_optimizer_state(
     config: JobConfig, parent: Manifest, blobs: Mapping[str, bytes], model: Tensors, roles: Roles
 ) -> Tensors | None:
-    """Like `load_optimizer_state`, for a `parent` of an earlier format."""
+    """Like `load_optimizer_state`, for a `parent` of formats 2 to 5."""
     previous = model_step.get_effective_optimizer(parent.config)
     if isinstance(previous, WhitenedConfig) and not config.privacy:
         # `AdaptiveOptimizer` replaces `RelativeStepOptimizer`, and starts at a safe rate.

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from rookfl.core import tensor_roles
 from rookfl.core.aggregation import planning, tensor_scales
-from rookfl.core.config import FORMAT_VERSION, JobConfig
+from rookfl.core.config import JobConfig
 from rookfl.core.legacy import planning as legacy_planning
 from rookfl.core.legacy import tensor_roles as legacy_roles
 from rookfl.core.legacy import tensor_scales as legacy_scales
@@ -60,4 +60,4 @@ def select_arithmetic(config: JobConfig) -> Arithmetic:
     """For the verification of a manifest, and for a round that was open at an upgrade."""
     if config.query:
         return _QUERY_ARITHMETIC
-    return _LEGACY_ARITHMETIC if config.format_version < FORMAT_VERSION else Arithmetic()
+    return _LEGACY_ARITHMETIC if config.format_version <= 5 else Arithmetic()

@@ -54,7 +54,7 @@ def plan_job_aggregators(
     demands = tuple(
         (job.job_id, _describe_demand(job))
         for job in jobs
-        if weights and job.is_upgraded and (job.selecting_round or job.live_rounds)
+        if weights and (job.selecting_round or job.live_rounds)
     )
     return _plan_cached(demands, capacities)
 

@@ -10,7 +10,6 @@ import msgspec
 from msgspec import Struct, structs
 
 from rookfl.core.config import FORMAT_VERSION, JobConfig
-from rookfl.core.formats import MIN_LIVE_FORMAT_VERSION
 from rookfl.core.records.format_settings import (
     FORMAT_1_OPTIMIZER,
     create_stored_defaults,
@@ -28,7 +27,7 @@ _CONFIG_KEYS = ("config", "next_config")
 def upgrade_config(config: JobConfig) -> JobConfig:
     """A setting that has its format's default gets the current one. Tensors keep their roles."""
     upgraded = _upgrade_settings(config)
-    if upgraded is config:
+    if config.format_version >= 6:
         return upgraded
     return structs.replace(
         upgraded,
@@ -49,37 +48,15 @@ def have_equal_settings(first: JobConfig, second: JobConfig) -> bool:
 def _upgrade_settings(config: JobConfig) -> JobConfig:
     if config.format_version >= FORMAT_VERSION:
         return config
+    if config.format_version == 6:
+        # Format 7 has the same settings and defaults.
+        return structs.replace(config, format_version=FORMAT_VERSION)
     default_tables = [_create_defaults(config, config.format_version)]
     if config.format_version == 2:
         # A private job that Python created has the defaults of a job without privacy.
         stored_tables = create_stored_defaults(2), {"optimizer": FORMAT_1_OPTIMIZER}
         default_tables += [_convert_defaults(table, 2) for table in stored_tables]
     return _convert_config(config, FORMAT_VERSION, default_tables)
-
-
-def check_config_format(config: JobConfig) -> None:
-    """Raise `ValueError` if `config` has a setting that its format cannot store."""
-    fields = export_fields(config)
-    names = [
-        name
-        for name, table, key, value in _iterate_later_settings(fields, config.format_version)
-        if table.get(key, value) != value
-    ]
-    if names:
-        raise ValueError(
-            f"{', '.join(names)} cannot be set until every node is upgraded and the active round "
-            "has ended; `rookfl node list` shows each node's format"
-        )
-
-
-def export_requested_config(config: JobConfig) -> Fields:
-    """Omit the defaults of the settings that a coordinator of the previous format would refuse."""
-    fields = export_fields(config)
-    defaults = _create_defaults(config, FORMAT_VERSION)
-    for key in get_later_settings(MIN_LIVE_FORMAT_VERSION).keys() & fields.keys():
-        if getattr(config, key) == defaults[key]:
-            del fields[key]
-    return fields
 
 
 def export_record(record: Struct) -> Fields:
@@ -143,7 +120,7 @@ def _add_implied_settings(config: Fields, format_version: int) -> None:
 
 def _create_defaults(config: JobConfig, format_version: int) -> Fields:
     """Return the format's defaults for a job with the fixed settings of `config`."""
-    if format_version < FORMAT_VERSION:
+    if format_version <= 5:
         stored = create_stored_defaults(format_version, config.privacy)
         return _convert_defaults(stored, format_version)
     return structs.asdict(JobConfig(**{key: getattr(config, key) for key in _FIXED_KEYS}))

@@ -168,7 +168,7 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     @property
     def retrained_version(self) -> int:
         """The latest version if a secure job got it from a rollback or a restore, or else 0."""
-        is_retrained = self.latest.sum_digest is None and self.is_secure and self.is_upgraded
+        is_retrained = self.latest.sum_digest is None and self.is_secure
         return self.latest.version if is_retrained else 0
 
     @property

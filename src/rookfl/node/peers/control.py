@@ -3,10 +3,6 @@
 from rookfl.node.peers import PeerRequest, PollRequest
 
 
-class ReadState(PeerRequest, frozen=True):
-    """To an aggregator: etcd has changed. Only a leader of format 5 sends it."""
-
-
 class GetActivity(PollRequest, frozen=True):
     """To any node. The reply has the monitoring records that changed after `sequence`."""
 

@@ -46,8 +46,7 @@ class GetFleetRanks(PollRequest, frozen=True):
 class TakeSlots(PollRequest, frozen=True):
     """To an aggregator. The reply has the `SlotReport` of each of these jobs that has one."""
 
-    # A leader of format 5 sends none, and gets the tags of every job's `seen_slots`.
-    job_ids: list[str] | None = None
+    job_ids: list[str]
 
 
 class GetReadiness(PollRequest, frozen=True):

@@ -40,8 +40,8 @@ class CloseShard(PeerRequest, frozen=True):
     job_id: str
     round_id: int
     index: int
-    # A delayed request must not close a reopened shard. A leader of format 5 sends None.
-    epoch: int | None = None
+    # A delayed request must not close a reopened shard.
+    epoch: int
 
 
 class ClosedShard(Struct, frozen=True):
@@ -77,8 +77,6 @@ class SumSlices(TransferRequest, frozen=True):
     holders: dict[str, str]
     start: int
     stop: int
-    # An aggregator of format 5 needs it.
-    is_packed: bool = True
 
 
 class PutCheckpoint(ContentRequest, frozen=True):

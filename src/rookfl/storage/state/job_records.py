@@ -1,6 +1,6 @@
 """Stores a job as a round, a release and a quality record (journal/job-records.md).
 
-The round record has every field that the other two lack. A job of an earlier format is one value
+The round record has every field that the other two lack. A job of formats 1 to 5 is one value
 under the round record's key, as is a job in a backup.
 """
 
@@ -59,11 +59,10 @@ def encode_job(job: Job) -> dict[str, bytes]:
     """Return the job's records by key."""
     key, fields = records.JOB_PREFIX + job.job_id, export_record(job)
     tables = {key: fields}
-    if job.is_upgraded:
-        fields[records.SPLIT_FIELD] = True
-        for suffix, names in _SECONDARY_FIELDS.items():
-            table = {name: fields.pop(name) for name in names if name in fields}
-            tables[key + suffix] = {"salt": job.salt, **table}
+    fields[records.SPLIT_FIELD] = True
+    for suffix, names in _SECONDARY_FIELDS.items():
+        table = {name: fields.pop(name) for name in names if name in fields}
+        tables[key + suffix] = {"salt": job.salt, **table}
     values = {key: checksums.add_checksum(msgspec.msgpack.encode(t)) for key, t in tables.items()}
     if (size := sum(map(len, values.values()))) > (limit := records.get_max_value_size(key)):
         raise records.OversizedRecordError(f"{key} has {size} bytes; the limit is {limit}")

@@ -37,6 +37,8 @@ class LocalStatus:
     lacks_key_holders: bool = False
     # The event loop's time at which this coordinator last gave up a term without a successor.
     resigned_at: float = -math.inf
+    # True while a coordinator of the previous release can lead, which this one then must not.
+    awaits_upgrade: bool = False
     is_unreachable: bool = False
     is_saturated: bool = False
     redirect_times: dict[str, float] = field(default_factory=dict)
@@ -88,5 +90,5 @@ class LocalStatus:
             is_saturated=self.is_saturated,
             return_times=self.return_times,
             is_compiling=self.is_compiling,
-            has_resigned=self.resigned_at > -math.inf,
+            has_resigned=self.resigned_at > -math.inf or self.awaits_upgrade,
         )

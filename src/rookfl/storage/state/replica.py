@@ -17,7 +17,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from rookfl.core.formats import FORMAT_VERSION
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.etcd.transactions import (
     Entry,
@@ -89,11 +88,10 @@ class StateReplica:
         It reads the heartbeats of `heartbeat_names`, or with None all. A call that fails or is
         cancelled loses no change.
         """
-        writes = _add_log_writes(self._add_revisions(writes, snapshot), snapshot)
+        writes = _add_log_writes(self._add_revisions(writes, snapshot))
         writes.check_size()
         self._transactions_until_scan -= heartbeat_names is None
-        # A node of an earlier release does not write `SEQUENCE_KEY`.
-        can_follow = snapshot.format_version >= FORMAT_VERSION and self._watch_scope is not None
+        can_follow = self._watch_scope is not None
         is_scan_due = self._needs_scan or (
             heartbeat_names is None and self._transactions_until_scan < 0
         )
@@ -305,22 +303,14 @@ class StateReplica:
         return Outcome(changes, is_applied, is_scan=True)
 
 
-def _add_log_writes(writes: Transaction, snapshot: Snapshot) -> Transaction:
-    """Add `SEQUENCE_KEY`, and copies of the job records.
-
-    A salvage needs the copies. Nodes of format 5 read them in place of the records, and also need
-    an entry for each deletion.
-    """
+def _add_log_writes(writes: Transaction) -> Transaction:
+    """Add `SEQUENCE_KEY`, and the copies of the job records that a salvage needs."""
     keys = [key for key in writes.delete_keys if key.startswith(STATE_PREFIX)]
     prefixes = [prefix for prefix in writes.delete_prefixes if prefix.startswith(STATE_PREFIX)]
     values = {key: value for key, value in writes.puts.items() if key.startswith(JOB_PREFIX)}
     puts = {records.format_copy_key(key): value for key, value in values.items()}
     delete_keys = list(writes.delete_keys)
-    if snapshot.format_version < FORMAT_VERSION:
-        puts |= {records.format_copy_key(key): b"" for key in keys}
-        puts |= {f"{records.CHANGE_PREFIX}prefixes/{prefix}": b"" for prefix in prefixes}
-    else:
-        delete_keys += [records.format_copy_key(key) for key in keys if key.startswith(JOB_PREFIX)]
+    delete_keys += [records.format_copy_key(key) for key in keys if key.startswith(JOB_PREFIX)]
     if keys or prefixes or any(_WATCH_START <= key < _WATCH_END for key in writes.puts):
         puts[SEQUENCE_KEY] = msgspec.msgpack.encode([key for key in keys if key >= _WATCH_START])
     return dataclasses.replace(

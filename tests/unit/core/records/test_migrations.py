@@ -14,7 +14,6 @@ from rookfl.core.records import format_settings
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import (
     export_record,
-    export_requested_config,
     have_equal_settings,
     upgrade_config,
 )
@@ -88,9 +87,8 @@ def test_stored_job_is_upgraded_to_the_settings_of_its_request(config, format_ve
     content = encode_record(job)
     fields = msgspec.msgpack.decode(content)
     assert (fields["format_version"], len(fields["config"])) == (format_version, key_count)
-    # Nodes of format 5 may still be running, so only the leader upgrades such a job.
-    assert (decode_job(content) == job) == (format_version == 5)
-    upgraded = decode_job(encode_record(transitions.upgrade_job(decode_job(content))))
+    upgraded = decode_job(content)
+    assert decode_job(encode_record(upgraded)) == upgraded
     expected = structs.replace(
         config, initial_format_version=format_version, averaged_tensors=job.config.averaged_tensors
     )
@@ -99,7 +97,16 @@ def test_stored_job_is_upgraded_to_the_settings_of_its_request(config, format_ve
     assert not have_equal_settings(job.config, structs.replace(config, max_version=3))
 
 
-@pytest.mark.parametrize("format_version", [2, 3, 4])
+@pytest.mark.parametrize("config", CONFIGS)
+def test_job_of_format_6_keeps_its_format_until_its_leader_upgrades_it(config):
+    job = create_job(downgrade_config(config, 6))
+    assert decode_job(encode_record(job)) == job
+    assert job.format_version == 6
+    assert transitions.upgrade_job(job).config == config
+    assert have_equal_settings(job.config, config)
+
+
+@pytest.mark.parametrize("format_version", [2, 3, 4, 5])
 def test_open_round_of_an_earlier_format_is_abandoned_when_it_is_read(format_version):
     job = create_job(downgrade_config(JobConfig(), format_version))
     job = structs.replace(
@@ -115,14 +122,6 @@ def test_open_round_of_an_earlier_format_is_abandoned_when_it_is_read(format_ver
     assert "upgraded" in loaded.ended_rounds[-1].abandon_reason
     assert (loaded.format_version, loaded.config.deadline_seconds) == (FORMAT_VERSION, 9.0)
     assert decode_job(encode_record(loaded)) == loaded
-
-
-@pytest.mark.parametrize("config", CONFIGS)
-def test_request_with_default_settings_suits_a_coordinator_of_format_5(config):
-    table = msgspec.json.decode(msgspec.json.encode(export_requested_config(config)))
-    expected_keys = {*format_settings.create_stored_defaults(5), "format_version"}
-    assert table.keys() == expected_keys
-    assert convert_job_config(table) == config
 
 
 @pytest.mark.parametrize("privacy", [None, PRIVACY])
@@ -160,9 +159,7 @@ def test_nested_setting_of_a_later_format_is_implied_and_not_stored(monkeypatch)
     monkeypatch.setitem(format_settings.FORMAT_6_SETTINGS, "optimizer.adam.warmup_rounds", 1)
     job = create_job(downgrade_config(JobConfig(optimizer=AdamConfig(warmup_rounds=1)), 5))
     assert "warmup_rounds" not in export_record(job)["config"]["optimizer"]
-    assert decode_job(encode_record(job)) == job
-    with pytest.raises(ValueError, match=r"optimizer\.adam\.warmup_rounds cannot be set"):
-        downgrade_config(JobConfig(optimizer=AdamConfig(warmup_rounds=2)), 5)
+    assert decode_job(encode_record(job)).config.optimizer == job.config.optimizer
 
 
 @pytest.mark.parametrize(

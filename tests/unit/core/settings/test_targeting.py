@@ -8,13 +8,12 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
-from rookfl.core.config import JobConfig, SourceConfig, TargetingConfig
+from rookfl.core.config import TargetingConfig
 from rookfl.core.settings.targeting import compute_percentile, find_conflict, is_targeted
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import InvalidModelError
 from rookfl.tensors.vocabulary import extend_vocabulary
-from testkit.formats import downgrade_config
 
 LOCALE_SUBTAGS = st.tuples(
     st.sampled_from(["zh", "sr"]),
@@ -152,11 +151,6 @@ def test_no_device_belongs_to_two_jobs_without_a_conflict():
 def test_invalid_targeting_names_the_cause(table, message):
     with pytest.raises(ConfigError, match=message):
         convert_job_config({"targeting": table})
-
-
-def test_format_2_refuses_both_tables():
-    with pytest.raises(ValueError, match="targeting, source cannot be set until"):
-        downgrade_config(JobConfig(targeting=TargetingConfig(), source=SourceConfig("job", 1)), 2)
 
 
 def test_new_tokens_get_the_mean_logit():
