@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import secrets
 import socket
 import subprocess
@@ -17,6 +18,7 @@ from typing import NamedTuple
 from rookfl.cluster.local import choose_loopback_address
 
 ACCESS_KEY_ID = "rookfl-test"
+SLOW_BODY_SECONDS = 4
 
 _SERVICES = "master", "volume", "filer", "s3"
 _OPTIONS = (
@@ -31,6 +33,17 @@ class S3Server(NamedTuple):
     address: str
     bucket: str
     secret_access_key: str
+    directory: Path
+
+    def flip_bit(self, pattern):
+        """Damage each stored copy of `pattern`, without a change of the object's metadata."""
+        flip_count = 0
+        for path in self.directory.glob("*.dat"):
+            with path.open("r+b") as file:
+                for match in re.finditer(re.escape(pattern), file.read()):
+                    file.seek(match.start())
+                    flip_count += file.write(bytes([pattern[0] ^ 1]))
+        assert flip_count, "no volume has the pattern"
 
     def set_environment(self, monkeypatch):
         """With an endpoint and credentials, obstore contacts neither AWS nor a metadata service."""
@@ -52,7 +65,7 @@ def run_s3_server(directory):
             return stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
 
         host, ports = choose_loopback_address(), {name: reserve_port() for name in _SERVICES}
-        server = S3Server(f"{host}:{ports['s3']}", "rookfl-test", secrets.token_hex(16))
+        server = S3Server(f"{host}:{ports['s3']}", "rookfl-test", secrets.token_hex(16), directory)
         credentials = {"accessKey": ACCESS_KEY_ID, "secretKey": server.secret_access_key}
         identity = {"name": "test", "credentials": [credentials], "actions": ["Admin"]}
         reader = {"name": "anonymous", "actions": [f"Read:{server.bucket}"]}
@@ -88,7 +101,9 @@ def _send_put(server, path, content):
 class S3Proxy(ThreadingHTTPServer):
     """`select_fault(method, path)` returns None, or the fault of that request:
 
-    "unavailable" (503), "stall", "wrong_bytes" or "lost_response" (500 after the write).
+    "unavailable" (503), "no_route" (a gateway's 404), "stall", "wrong_bytes", "lost_response"
+    (500 after the write), "no_body", "short_body" (ends after 1,000 bytes) or "slow_body" (takes
+    `SLOW_BODY_SECONDS`).
     """
 
     def __init__(self, upstream_address, host="127.0.0.1"):
@@ -125,8 +140,8 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         if fault == "stall":
             self.close_connection = self.server.is_closed.wait()
             return
-        status, headers, content = 503, [], b""
-        if fault != "unavailable":
+        status, headers, content = 404 if fault == "no_route" else 503, [], b""
+        if fault not in ("unavailable", "no_route"):
             connection = http.client.HTTPConnection(self.server.upstream_address)
             with contextlib.closing(connection):
                 # The server refuses a conditional write without reading its body.
@@ -134,7 +149,12 @@ class _ProxyHandler(BaseHTTPRequestHandler):
                     # The signature includes the Host header, so that stays.
                     connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()
-                status, headers, content = response.status, response.getheaders(), response.read()
+                status, headers = response.status, response.getheaders()
+                try:
+                    content = response.read()
+                except http.client.IncompleteRead:
+                    # SeaweedFS ends the response for a damaged object after its headers.
+                    content, fault = bytes(int(response.getheader("Content-Length"))), "no_body"
         if fault == "wrong_bytes" and status < 300:
             content = bytes(len(content))
         self.send_response_only(500 if fault == "lost_response" else status)
@@ -144,7 +164,14 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(content)))
         with contextlib.suppress(ConnectionError):
             self.end_headers()
-            self.wfile.write(content)
+            if fault in ("no_body", "short_body"):
+                content, self.close_connection = content[: 1000 * (fault == "short_body")], True
+            if fault == "slow_body":
+                for index in range(len(content)):
+                    time.sleep(SLOW_BODY_SECONDS / len(content))
+                    self.wfile.write(content[index : index + 1])
+            else:
+                self.wfile.write(content)
 
     def handle(self):
         # The client closes a connection whose large response it does not read.

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Iterator
 
-from rookfl.storage.objects import ObjectStore
+from rookfl.storage.objects import DamagedObjectError, ObjectStore
 from rookfl.system.errors import ObjectStoreError
 
 logger = logging.getLogger(__name__)
@@ -62,7 +62,11 @@ class ObjectLock:
     def _acquire_lease(self) -> None:
         previous_etag, expiry_time, refusal_count, has_waited = None, 0.0, 0, False
         while refusal_count < _MAX_REFUSAL_COUNT:
-            content, etag = self._store.read_object(self._key) or (_RELEASED_PREFIX, None)
+            try:
+                content, etag = self._store.read_object(self._key) or (_RELEASED_PREFIX, None)
+            except DamagedObjectError as error:
+                # Its owner is unknown, so the lease must expire.
+                content, etag = b"", error.etag
             if etag != previous_etag:
                 previous_etag, refusal_count = etag, 0
                 expiry_time = time.monotonic() + LEASE_SECONDS

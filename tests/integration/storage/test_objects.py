@@ -11,8 +11,9 @@ from obstore.exceptions import GenericError
 
 from rookfl.storage import object_lock, objects
 from rookfl.storage.object_lock import ObjectLock
-from rookfl.storage.objects import PART_SIZE, ObjectStore
+from rookfl.storage.objects import PART_SIZE, DamagedObjectError, ObjectStore
 from rookfl.system.errors import ObjectStoreError
+from testkit.object_store import SLOW_BODY_SECONDS
 
 
 def test_objects_are_written_listed_and_deleted_across_pages(s3_url, s3_proxy):
@@ -27,6 +28,15 @@ def test_objects_are_written_listed_and_deleted_across_pages(s3_url, s3_proxy):
     assert not store.has_objects("a") and store.has_objects("")
     assert store.read_object("a/0") is None
     assert store.read_object("ab/c").content == b""
+
+
+def test_listing_is_complete_after_a_deletion_that_empties_a_page_of_directories(s3_url):
+    store, keys = ObjectStore(s3_url), [f"a/{index:04}/b" for index in range(1010)]
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda key: store.write_object(key, b""), keys))
+    store.delete_objects(keys[:-5])
+    assert store.has_objects("a")
+    assert store.list_objects("").keys() == set(keys[-5:])
 
 
 def test_interrupted_multipart_upload_leaves_the_earlier_object(s3_url, s3_proxy, monkeypatch):
@@ -60,6 +70,68 @@ def test_failure_names_the_store(s3_url, s3_proxy, monkeypatch, fault, cause):
         ObjectStore(s3_url).read_object("a")
 
 
+def test_404_of_a_gateway_is_not_an_absent_object(s3_url, s3_proxy):
+    store = ObjectStore(s3_url)
+    assert store.read_object("a") is None
+    s3_proxy.select_fault = lambda method, path: "no_route"
+    with pytest.raises(ObjectStoreError, match="404"):
+        store.read_object("a")
+
+
+@pytest.mark.parametrize(("fault", "size"), [("slow_body", 40), ("short_body", 30_000)])
+def test_read_continues_while_it_progresses(s3_url, s3_proxy, monkeypatch, fault, size):
+    content = random.Random(0).randbytes(size)
+    ObjectStore(s3_url).write_object("a", content)
+    monkeypatch.setattr(objects, "TIMEOUT_SECONDS", 0.75 * SLOW_BODY_SECONDS)
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
+    s3_proxy.select_fault = lambda method, path: fault
+    assert ObjectStore(s3_url).read_object("a").content == content
+
+
+def test_object_is_damaged_only_if_the_store_delivers_another(s3_url, s3_proxy, monkeypatch):
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
+    store = ObjectStore(s3_url)
+    for key in "ab":
+        store.write_object(key, b"content")
+    s3_proxy.select_fault = lambda method, path: path.endswith("/a") and "no_body"
+    with pytest.raises(DamagedObjectError):
+        store.read_object("a")
+    s3_proxy.select_fault = lambda method, path: "?" not in path and "no_body"
+    with pytest.raises(ObjectStoreError) as raised:
+        store.read_object("a")
+    assert not isinstance(raised.value, DamagedObjectError)
+
+
+def test_damaged_lock_expires(s3_url, s3_server, monkeypatch):
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(object_lock, "LEASE_SECONDS", 1)
+    store, content = ObjectStore(s3_url), random.randbytes(32)
+    store.write_object("other", b"content")
+    store.write_object("lock", content)
+    s3_server.flip_bit(content)
+    with (lock := ObjectLock(store, "lock")).hold_lease():
+        lock.renew_lease()
+
+
+@pytest.mark.parametrize(
+    ("name", "template"),
+    [
+        ("AWS_ACCESS_KEY_ID", "key\n"),
+        ("AWS_SECRET_ACCESS_KEY", "secret\r"),
+        ("AWS_SESSION_TOKEN", "token\r\n"),
+        ("AWS_REGION", "us-east-1\n"),
+        ("AWS_ENDPOINT_URL", "{address}"),
+        ("AWS_ENDPOINT_URL", "http://{address} "),
+    ],
+)
+def test_invalid_variable_is_named(s3_url, s3_proxy, monkeypatch, name, template):
+    monkeypatch.setenv(name, template.format(address=s3_proxy.address))
+    store = ObjectStore(s3_url)
+    with pytest.raises(ObjectStoreError, match=f"{name} is invalid"):
+        store.write_object("a", b"")
+    assert s3_proxy.requests == []
+
+
 def test_invalid_listing_raises_a_short_error(s3_url, s3_proxy):
     store = ObjectStore(s3_url)
     for index in range(5):
@@ -72,7 +144,7 @@ def test_invalid_listing_raises_a_short_error(s3_url, s3_proxy):
 
 def test_failed_request_for_instance_credentials_names_the_variables(s3_url):
     store, message = ObjectStore(s3_url), "Error performing PUT http://127.0.0.1/latest/api/token"
-    store._client = Mock(get=Mock(side_effect=GenericError(message)))
+    store._reader = Mock(get=Mock(side_effect=GenericError(message)))
     with pytest.raises(ObjectStoreError, match="no credentials: set AWS_ACCESS_KEY_ID"):
         store.read_object("a")
 
