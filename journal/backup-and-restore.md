@@ -46,3 +46,36 @@ ordinary backup, so there is one restore path. The copy keeps the member's ID an
 the command refuses to run while any member's port answers. A survivor can lack the blobs of the last
 versions, since a majority suffices to publish; the backup then ends at the last complete version and
 remembers the higher number.
+
+## When a record may be replaced
+
+A job's file is the only copy of its releases, pins, flags and evaluations. Three rules in turn inferred that a source was later: from its versions, its round IDs and its release
+numbers. A restore moves all three numbers, and a salvage can join records of different ages, so [each](bugs/backup-of-restored-job-erases-later-release.md) [failed](bugs/salvage-erases-saved-releases.md).
+
+| Option | Result |
+|---|---|
+| Keep every replaced file | Not built. `expire` and the restore would have to choose among them, and the operator would not learn that two histories exist. |
+| Merge the records | Not built. A pin that was removed cannot be told from one that was never made. |
+| The source has every saved item | Safe. But one `job unpin` between a restore and the next backup would end the backups to that directory for good. |
+| That, or the source provably descends from the saved record | Chosen. The live job with the same salt descends from it, and so does a restored job whose `source_digest` is that of the saved items. |
+
+Items have no numbers, signatures or routes, which restores and upgrades change. The digest is not that of the file, which a periodic backup rewrites between the runbook's copy and the restore.
+A withdrawn release is no item, because the runbook itself withdraws every release before a restore.
+
+## A released model that its job has pruned
+
+Deleting a job needs the withdrawal of its releases, which lets their source jobs [prune the models](bugs/restore-procedure-prunes-released-model.md).
+
+| Option | Result |
+|---|---|
+| The runbook pins them first | A step that can be forgotten, with no way back. |
+| A withdrawn release, and a deleted job, keep their pins | Not built. Every ordinary deletion would keep up to 16 models for good, or for a guessed time. |
+| The restored job stores the model itself | Not built. Aggregators and signatures identify a model by its job and version. |
+| The restore returns the model to its job | Chosen. It also repairs a source that was restored without the pin. |
+
+The version's record proves the digest. Coordinators delete what a job does not retain, so the blob is stored before the commit that retains it, and again after it.
+
+## The state machine
+
+`tests/integration/cluster/backup/backup_machine.py` runs seeded commands on a real cluster: rounds, releases across two jobs, pins, prunes, archives, backups, older copies, damage, expiries, restores and a salvage.
+Its model holds what the operator API showed at each successful command. After every step, each directory must still have that. A refusal must be one that names another directory, where the backup must then succeed.

@@ -1,6 +1,6 @@
 """A directory of archived manifests. It has the layout of a backup, and may be one."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from rookfl.cluster.backup.directories import BackupDirectory, DirectoryAddress, open_directory
 from rookfl.core.records.identifiers import BlobId
@@ -9,13 +9,16 @@ from rookfl.core.records.releases import ARTIFACT_VERSION
 
 
 def read_unlisted_manifests(
-    directory: BackupDirectory, job_id: str, versions: Sequence[VersionRecord]
-) -> Iterator[tuple[BlobId, Manifest]]:
-    """Yield the intact manifests under `job_id` that belong to none of `versions`."""
+    directory: BackupDirectory, blob_ids: Iterable[BlobId], versions: Sequence[VersionRecord]
+) -> Iterator[tuple[BlobId, Manifest | None]]:
+    """Yield the manifests that belong to none of `versions`, and None for a damaged such blob."""
     listed_digests = {digest for record in versions for digest in record.digests}
-    for blob_id in directory.list_blobs(job_id):
-        content = None if blob_id.digest in listed_digests else directory.read_blob(blob_id)
-        if content and content.startswith(b'{"format'):
+    for blob_id in blob_ids:
+        if blob_id.digest in listed_digests:
+            continue
+        if (content := directory.read_blob(blob_id)) is None:
+            yield blob_id, None
+        elif content.startswith(b'{"format'):
             try:
                 yield blob_id, decode_manifest(content)
             except (ValueError, KeyError, TypeError):

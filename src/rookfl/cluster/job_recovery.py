@@ -10,6 +10,12 @@ from rookfl.storage.etcd.database_file import DatabaseFile, KeyRevision
 from rookfl.storage.etcd.transactions import Entry
 from rookfl.storage.state import checksums, job_records, records
 
+# By the suffix of the record's key.
+_CONTENTS = {
+    "/release": "its releases, its pins and the origin of its initial model",
+    "/quality": "the regression guard's flags, so release no version without a gate",
+}
+
 
 def recover_job(
     job_id: str, entries: Mapping[str, Entry], database: DatabaseFile
@@ -40,7 +46,8 @@ def recover_job(
                 reason = f"its record cannot be decoded: {error!r}"
             continue
         if lost_keys:
-            return job, f"job {job_id!r} is saved without its damaged {' and '.join(lost_keys)}"
+            losses = (f"{key} ({_CONTENTS[key.removeprefix(round_key)]})" for key in lost_keys)
+            return job, f"job {job_id!r} is saved without its damaged {' and '.join(losses)}"
         if all(key in entries and entries[key].value == value for key, value in values.items()):
             return job, None
         return job, (

@@ -90,7 +90,7 @@ async def salvage_jobs(
                 f"{error}, so only its database file was read, which may lack the last changes"
             )
         snapshot, job_entries = _decode_state(state.entries)
-        jobs, reasons = dict[str, Job](), dict[str, str]()
+        jobs, reasons, damages = dict[str, Job](), dict[str, str](), dict[str, str]()
         for job_id in sorted({*blobs.list_job_ids(), *map(parse_job_id, job_entries)}):
             try:
                 # Blobs can outlast the deletion of a job, but version records cannot.
@@ -102,7 +102,7 @@ async def salvage_jobs(
                         continue
                     jobs[job_id] = job
                     if damage:
-                        errors.append(damage)
+                        damages[job_id] = damage
             except (ProtocolError, ValueError) as error:
                 reasons[job_id] = str(error)
         for key in _list_damaged_keys(jobs.values(), database):
@@ -126,6 +126,7 @@ async def salvage_jobs(
                 backup_files.append(await write_backup(backup, read_blob, directory, evaluations))
             except (ClusterError, ProtocolError, OSError, ValueError) as error:
                 reasons[job.job_id] = str(error)
+        errors += [damage for job_id, damage in damages.items() if job_id not in reasons]
         errors += [f"job {job_id!r} is not saved: {reason}" for job_id, reason in reasons.items()]
         try:
             await save_audit_log(partial(read_audit_page, store, get_head(snapshot)), directory)

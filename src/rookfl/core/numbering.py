@@ -15,6 +15,16 @@ class VersionNumbering:
     def is_skipped(self, version: int) -> bool:
         return any(start <= version < end for start, end in self.gaps)
 
+    def describe_gap(self, version: int) -> str | None:
+        """Return why `version` is no bound for a deletion, or None unless it is skipped."""
+        for start, end in self.gaps:
+            if start <= version < end:
+                return (
+                    f"which a restore has skipped: version {end} follows version {start - 1}; "
+                    "give a number that `rookfl job versions` lists"
+                )
+        return None
+
     def get_index(self, version: int) -> int:
         """A skipped number has the index of the next version."""
         return version - sum(

@@ -76,3 +76,5 @@ class Restore(Struct, frozen=True):
     cyclic_job_ids: list[str] = []
     # The number of retained blobs that the backup lacks. All others must be stored.
     missing_blob_count: int = 0
+    # Of released models that other jobs have pruned. They are uploaded as blobs of version 0.
+    pruned_model_digests: list[str] = []

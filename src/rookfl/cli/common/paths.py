@@ -23,10 +23,9 @@ def add_path_checks(app: typer.Typer) -> None:
 def check_directory(address: str | None) -> str | None:
     """The callback of a parameter that is a local directory or an `s3://` URL."""
     if address is not None and not address.startswith("s3://"):
-        try:
-            check_local_path(Path(address))
-        except ValueError as error:
-            raise CommandError(f"{error}. The only supported URL is s3://BUCKET/PREFIX") from error
+        from rookfl.cluster.backup.directories import check_local_address
+
+        check_local_address(address)
         if Path(address).is_file():
             raise typer.BadParameter(f"Directory {address!r} is a file.")
     return address

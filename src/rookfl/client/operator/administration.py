@@ -94,6 +94,12 @@ class AdministrationMethods(OperatorRequests):
                     backup, versions=versions, rebuilt_versions=sorted(rebuilt_versions)
                 )
 
+    async def get_job_record(self, job_id: str) -> bytes:
+        """Return `JobBackup.job_record`, without a read of the version history."""
+        path = format_job_path(administration.BACKUP_PATH, job_id)
+        query = f"?{administration.FIRST_VERSION_PARAMETER}={2**53 - 1}"
+        return (await self._get_message(path + query, administration.JobBackup)).job_record
+
     async def restore_blob(
         self, job_id: str, version: int, digest: str, content: bytes
     ) -> administration.RestoredBlob:

@@ -124,6 +124,11 @@ class VersionMethods(OperatorRequests):
             return job
         last = await self.get_version(job_id, last_version)
         versions = job.numbering.list_versions(job.first_manifest_version, before_version)
+        # These tell the job from another with its ID and its first manifests, whose backup in
+        # `archive` may be deleted: version 1, and the first version of each restore.
+        for version in {job.numbering.get_version(1), *(end for _, end in job.numbering.gaps)}:
+            if before_version <= version <= job.latest.version:
+                await self._copy_manifests(job_id, [version], archive)
         size = math.ceil(len(versions) / _ARCHIVE_CONCURRENCY)
         parts = (versions[start : start + size] for start in range(0, len(versions), size))
         tasks = [asyncio.create_task(self._copy_manifests(job_id, part, archive)) for part in parts]

@@ -6,7 +6,7 @@ Both have the same layout, so a copy of one is valid as the other. All methods b
 import contextlib
 import errno
 import os
-import shutil
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from pathlib import Path, PurePosixPath
@@ -14,7 +14,7 @@ from pathlib import Path, PurePosixPath
 from rookfl.core.records.identifiers import BlobId
 from rookfl.storage.blobs import COMPRESSED_SUFFIX, BlobStore, decode_blob, encode_blob
 from rookfl.storage.object_lock import ObjectLock
-from rookfl.storage.objects import FileMetadata, ObjectStore
+from rookfl.storage.objects import DamagedObjectError, FileMetadata, ObjectStore
 from rookfl.system.errors import ClusterError
 from rookfl.system.file_lock import lock_file
 from rookfl.system.private_files import write_private_file
@@ -25,6 +25,9 @@ _COORDINATOR_FILES = ("attempts.sqlite3", "etcd/data/member")
 _STAT_BLOCK_SIZE = 512
 # One wrong response must not make a restore omit a version.
 _BLOB_READ_ATTEMPT_COUNT = 3
+# With these, a disk or a file system reports damage. Any other error says nothing about the file.
+_DAMAGE_ERROR_NUMBERS = errno.EIO, errno.EBADMSG, errno.EISDIR
+_TIME_OF_DAY = re.compile(r"(?<![\d.])\d\d(:[0-5]\d)+(?!\d)")
 
 
 class BackupDirectory(ABC):
@@ -49,6 +52,25 @@ class BackupDirectory(ABC):
         """Return once the blob is durable, and has been read back."""
         self._store_blob(blob_id, content)
         self._check_copy(_format_blob_name(blob_id), self.read_blob(blob_id) is not None)
+
+    def read_blob(self, blob_id: BlobId) -> bytes | None:
+        """Return None if the blob is absent or damaged. Raise if its state is unknown."""
+        # Most blobs are manifests, which are compressed.
+        for suffix in (COMPRESSED_SUFFIX, ""):
+            name = _format_blob_name(blob_id) + suffix
+            for _ in range(_BLOB_READ_ATTEMPT_COUNT):
+                try:
+                    stored = self.read_file(name)
+                except FileNotFoundError:
+                    break
+                except OSError as error:
+                    if error.errno not in _DAMAGE_ERROR_NUMBERS:
+                        raise
+                    continue
+                content = decode_blob(stored, self.format_path(name), blob_id.digest)
+                if content is not None:
+                    return content
+        return None
 
     def list_blobs(self, job_id: str) -> dict[BlobId, FileMetadata]:
         return {
@@ -77,21 +99,13 @@ class BackupDirectory(ABC):
 
     @abstractmethod
     def read_file(self, name: str) -> bytes:
-        """Raises `FileNotFoundError`."""
-
-    @abstractmethod
-    def read_blob(self, blob_id: BlobId) -> bytes | None:
-        """Return None if the blob is absent or damaged."""
-
-    @abstractmethod
-    def list_unchanged_blobs(self, job_id: str, name: str) -> set[BlobId]:
-        """Return the blobs that are known to be as they were when file `name` was written."""
+        """Raises `FileNotFoundError`, or `OSError` with `EIO` if the storage detects damage."""
 
     @abstractmethod
     def delete_files(self, names: Sequence[str]) -> None: ...
 
     @abstractmethod
-    def delete_directory(self, name: str) -> None: ...
+    def delete_empty_directories(self, name: str) -> None: ...
 
     @abstractmethod
     def _store_file(self, name: str, text: str) -> None: ...
@@ -109,7 +123,23 @@ def open_directory(address: DirectoryAddress) -> BackupDirectory:
         return address
     if isinstance(address, str) and address.startswith("s3://"):
         return BucketDirectory(ObjectStore(address))
+    if isinstance(address, str):
+        check_local_address(address)
     return LocalDirectory(Path(address))
+
+
+def check_local_address(address: str) -> None:
+    """Raises `ClusterError` unless `address` can only mean a local directory.
+
+    scp, rsync and rclone take a colon before the first slash for the end of a remote's name.
+    """
+    if not address.strip():
+        raise ClusterError(f"the directory is {address!r}; expected a path or s3://BUCKET/PREFIX")
+    if ":" in _TIME_OF_DAY.sub("", address.split("/")[0]) or address.startswith(("//", "\\\\")):
+        raise ClusterError(
+            f"{address!r} is a URL; expected a local path or s3://BUCKET/PREFIX. Mount the "
+            "storage, or give the absolute path of a local directory with this name"
+        )
 
 
 def parse_blob_name(name: str) -> BlobId | None:
@@ -149,32 +179,35 @@ class LocalDirectory(BackupDirectory):
         return (self._path / name).is_dir()
 
     def list_files(self, name: str, *, is_recursive: bool = True) -> dict[str, FileMetadata]:
+        def raise_unless_absent(error: OSError) -> None:
+            if not isinstance(error, FileNotFoundError):
+                raise error
+
         files = {}
-        for path in (self._path / name).glob("**/*" if is_recursive else "*"):
-            with contextlib.suppress(FileNotFoundError):
-                if not path.is_dir():
+        # `Path.glob` would omit a directory that cannot be read.
+        for parent, _, names in os.walk(self._path / name, onerror=raise_unless_absent):
+            for path in (Path(parent, item) for item in names):
+                with contextlib.suppress(FileNotFoundError):
                     status = path.stat()
                     metadata = FileMetadata(_STAT_BLOCK_SIZE * status.st_blocks, status.st_mtime)
                     files[str(path.relative_to(self._path))] = metadata
+            if not is_recursive:
+                break
         return files
 
     def read_file(self, name: str) -> bytes:
         return (self._path / name).read_bytes()
 
-    def read_blob(self, blob_id: BlobId) -> bytes | None:
-        return self._store.read_blob(blob_id)
-
-    def list_unchanged_blobs(self, job_id: str, name: str) -> set[BlobId]:
-        # A disk can damage a file without changing its modification time.
-        return set()
-
     def delete_files(self, names: Sequence[str]) -> None:
         for name in names:
             (self._path / name).unlink(missing_ok=True)
 
-    def delete_directory(self, name: str) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            shutil.rmtree(self._path / name)
+    def delete_empty_directories(self, name: str) -> None:
+        # An archive creates a directory before it moves a blob there.
+        with lock_file(self._path / _ARCHIVE_LOCK_FILE):
+            for path, _, _ in os.walk(self._path / name, topdown=False):
+                if not any(Path(path).iterdir()):
+                    Path(path).rmdir()
 
     def _store_file(self, name: str, text: str) -> None:
         self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -214,38 +247,22 @@ class BucketDirectory(BackupDirectory):
         return self._store.list_objects(name, is_recursive=is_recursive)
 
     def read_file(self, name: str) -> bytes:
-        stored = self._store.read_object(name)
-        self._etags[name] = stored.etag if stored else None
+        try:
+            stored = self._store.read_object(name)
+        except DamagedObjectError as error:
+            raise OSError(errno.EIO, str(error)) from error
+        if not parse_blob_name(name):
+            self._etags[name] = stored.etag if stored else None
         if stored is None:
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), self.format_path(name))
         return stored.content
-
-    def read_blob(self, blob_id: BlobId) -> bytes | None:
-        # Most blobs are manifests, which are compressed.
-        for suffix in (COMPRESSED_SUFFIX, ""):
-            name = _format_blob_name(blob_id) + suffix
-            for _ in range(_BLOB_READ_ATTEMPT_COUNT):
-                if (stored := self._store.read_object(name)) is None:
-                    break
-                content = decode_blob(stored.content, self.format_path(name), blob_id.digest)
-                if content is not None:
-                    return content
-        return None
-
-    def list_unchanged_blobs(self, job_id: str, name: str) -> set[BlobId]:
-        file = self.list_files("", is_recursive=False).get(name)
-        return {
-            blob_id
-            for blob_id, blob in self.list_blobs(job_id).items()
-            if file and blob.modified_unix_time < file.modified_unix_time
-        }
 
     def delete_files(self, names: Sequence[str]) -> None:
         self._renew_lease()
         self._store.delete_objects(names)
 
-    def delete_directory(self, name: str) -> None:
-        self.delete_files(list(self.list_files(name)))
+    def delete_empty_directories(self, name: str) -> None:
+        pass
 
     def _store_file(self, name: str, text: str) -> None:
         self._renew_lease()

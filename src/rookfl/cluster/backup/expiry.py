@@ -1,8 +1,7 @@
 """Deletes from a backup directory what the cluster no longer has."""
 
 import time
-from collections.abc import Collection
-from pathlib import PurePosixPath
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec import structs
 
@@ -10,15 +9,23 @@ from rookfl.cluster.archive import (
     read_unlisted_manifests,
 )
 from rookfl.cluster.backup.directories import (
+    BackupDirectory,
     DirectoryAddress,
     open_directory,
     parse_blob_name,
 )
-from rookfl.cluster.backup.files import format_backup_name, read_backup, write_backup_file
+from rookfl.cluster.backup.files import (
+    format_backup_name,
+    list_saved_jobs,
+    read_backup,
+    write_backup_file,
+)
 from rookfl.cluster.backup.missing_blobs import find_record
 from rookfl.core.records.identifiers import BlobId
-from rookfl.core.records.releases import ARTIFACT_VERSION
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.releases import ARTIFACT_VERSION, list_pinned_models
 from rookfl.core.rounds.erasure import erase_sums
+from rookfl.storage.blobs import COMPRESSED_SUFFIX
 from rookfl.storage.state.records import encode_record
 from rookfl.system.errors import ClusterError
 
@@ -31,9 +38,8 @@ def expire_absent_jobs(directory: DirectoryAddress, job_ids: Collection[str]) ->
     """
     directory, errors = open_directory(directory), []
     with directory.hold_lock():
-        for name, file in sorted(directory.list_files("", is_recursive=False).items()):
-            job_id = name.removesuffix(".json")
-            if job_id in (name, *job_ids) or not directory.has_directory(f"blobs/{job_id}"):
+        for job_id, file in list_saved_jobs(directory).items():
+            if job_id in job_ids:
                 continue
             try:
                 backup_file = read_backup(directory, job_id)
@@ -63,23 +69,26 @@ def expire_blobs(
     with directory.hold_lock():
         backup_file = read_backup(directory, job_id)
         job, versions = backup_file.job, backup_file.backup.versions
+        if before_version is not None and (gap := job.numbering.describe_gap(before_version)):
+            raise ClusterError(f"--before is {before_version}, {gap}")
         expired_blobs: list[BlobId] = []
         for record in versions:
             digests = record.permanent_digests if keep_models else [record.manifest_digest]
             expired_digests = set(record.digests) - {*digests, *job.get_retained_digests(record)}
             expired_blobs += (BlobId(job_id, record.version, item) for item in expired_digests)
         files = directory.list_files(f"blobs/{job_id}")
+        saved_blobs = set(filter(None, map(parse_blob_name, files)))
         # Withdrawn and displaced releases leave their artifacts.
         listed_digests = {*versions[ARTIFACT_VERSION].digests, *job.artifact_digests}
         artifacts = {
             item
-            for item in map(parse_blob_name, () if keep_models else files)
-            if item and item.version == ARTIFACT_VERSION and item.digest not in listed_digests
+            for item in (() if keep_models else saved_blobs)
+            if item.version == ARTIFACT_VERSION and item.digest not in listed_digests
         }
         # An interrupted backup leaves sums and states that no restore uses.
-        for blob_id, manifest in read_unlisted_manifests(directory, job_id, versions):
+        for blob_id, manifest in read_unlisted_manifests(directory, saved_blobs, versions):
             artifacts.discard(blob_id)
-            if find_record(versions, blob_id.version) is None:
+            if manifest and find_record(versions, blob_id.version) is None:
                 privacy_digest = manifest.privacy.state_digest if manifest.privacy else None
                 unused = manifest.sum_digest, manifest.optimizer_digest, privacy_digest
                 expired_blobs += (BlobId(job_id, blob_id.version, item) for item in unused if item)
@@ -88,6 +97,8 @@ def expire_blobs(
             for item in (*expired_blobs, *artifacts)
             if before_version is None or item.version < before_version
         }
+        if not keep_models:
+            deleted_blobs -= _list_released_models(directory)
         names = [name for name in files if parse_blob_name(name) in deleted_blobs]
         directory.delete_files(names)
     return sum(files[name].size for name in names)
@@ -98,18 +109,52 @@ def delete_backup(directory: DirectoryAddress, job_id: str) -> int:
     directory = open_directory(directory)
     with directory.hold_lock():
         versions = read_backup(directory, job_id).backup.versions
-        kept_digests, shared_end = set[str](), 0
-        for blob_id, manifest in read_unlisted_manifests(directory, job_id, versions):
-            kept_digests.add(blob_id.digest)
-            # Jobs with equal settings and initial models share their first manifests.
-            parent = find_record(versions, blob_id.version - 1)
-            if parent and parent.manifest_digest == manifest.parent_manifest_digest:
-                shared_end = max(shared_end, blob_id.version)
-        kept_digests.update(item.manifest_digest for item in versions if item.version < shared_end)
-        if kept_digests:
-            names = directory.list_files(f"blobs/{job_id}")
-            directory.delete_files([n for n in names if PurePosixPath(n).stem not in kept_digests])
-        else:
-            directory.delete_directory(f"blobs/{job_id}")
+        # One listing decides, so a manifest that an archive adds meanwhile stays.
+        files = {name: parse_blob_name(name) for name in directory.list_files(f"blobs/{job_id}")}
+        kept_blobs = _list_archived_manifests(directory, job_id, files, versions)
+        directory.delete_files([name for name, item in files.items() if item not in kept_blobs])
+        directory.delete_empty_directories(f"blobs/{job_id}")
         directory.delete_files([format_backup_name(job_id)])
-    return len(kept_digests)
+    return len(kept_blobs.intersection(files.values()))
+
+
+def _list_released_models(directory: BackupDirectory) -> set[BlobId]:
+    """A saved job that the cluster lacks may await its restore, and no longer pins its models."""
+    return {
+        BlobId(model.job_id, model.version, model.digest)
+        for job_id in list_saved_jobs(directory)
+        for model in list_pinned_models(read_backup(directory, job_id).job.releases)
+    }
+
+
+def _list_archived_manifests(
+    directory: BackupDirectory,
+    job_id: str,
+    files: Mapping[str, BlobId | None],
+    versions: Sequence[VersionRecord],
+) -> set[BlobId]:
+    """Return the manifests that `versions` lack, and those of `versions` that may precede one.
+
+    A restored job shares its first manifests with the saved one, and so can a job with the same
+    settings and initial model.
+    """
+    blob_ids = set(filter(None, files.values()))
+    manifests = dict(read_unlisted_manifests(directory, blob_ids, versions))
+    unlisted_digests = {blob_id.digest for blob_id in manifests}
+    listed_versions = {record.manifest_digest: record.version for record in versions}
+    shared_end = 0
+    for blob_id, manifest in manifests.items():
+        parent_digest = manifest.parent_manifest_digest if manifest else ""
+        if parent_digest is not None and parent_digest not in unlisted_digests:
+            # Every earlier version can precede a parent that is unknown.
+            parent_version = listed_versions.get(parent_digest, blob_id.version - 1)
+            shared_end = max(shared_end, parent_version + 1)
+    # An uncompressed blob that is damaged can be a private sum.
+    compressed_blobs = {item for name, item in files.items() if name.endswith(COMPRESSED_SUFFIX)}
+    return {
+        item for item, manifest in manifests.items() if manifest or item in compressed_blobs
+    } | {
+        BlobId(job_id, version, digest)
+        for digest, version in listed_versions.items()
+        if version < shared_end
+    }

@@ -10,6 +10,7 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.administration import JobBackup
+from rookfl.storage.objects import FileMetadata
 from rookfl.storage.state.records import decode_job
 from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest
@@ -49,6 +50,17 @@ def read_backup(directory: DirectoryAddress, job_id: str) -> BackupFile:
     except ValueError as error:
         raise ClusterError(f"{path} is not a backup of job {job_id!r}: {error}") from error
     return backup_file
+
+
+def list_saved_jobs(directory: BackupDirectory) -> dict[str, FileMetadata]:
+    """Return the metadata of each job's file, by job ID. The directory may have other files."""
+    files = sorted(directory.list_files("", is_recursive=False).items())
+    return {
+        job_id: file
+        for name, file in files
+        if (job_id := name.removesuffix(".json")) != name
+        and directory.has_directory(f"blobs/{job_id}")
+    }
 
 
 def write_backup_file(directory: BackupDirectory, backup_file: BackupFile) -> BackupFile:

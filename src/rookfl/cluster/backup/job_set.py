@@ -5,13 +5,14 @@ from collections.abc import Iterable, Mapping
 from rookfl.client.operator import OperatorClient
 from rookfl.cluster.backup.directories import (
     DirectoryAddress,
+    open_directory,
 )
 from rookfl.cluster.backup.files import BackupFile
 from rookfl.cluster.backup.missing_blobs import find_record
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.records.releases import ReleasedModel, list_pinned_models
 from rookfl.protocol.errors import ProtocolError
-from rookfl.system.errors import ClusterError
+from rookfl.system.errors import ClusterError, ObjectStoreError
 
 _MAX_PASS_COUNT = 4
 
@@ -25,13 +26,17 @@ async def back_up_jobs(
     If it still lacks the model or its pin, the release may have ended, so both are saved again.
     """
     backup_files, reasons = dict[str, BackupFile](), dict[str, str]()
-    unsaved_models = list[tuple[str, ReleasedModel]]()
+    directory, unsaved_models = open_directory(directory), list[tuple[str, ReleasedModel]]()
     for _ in range(_MAX_PASS_COUNT):
         for job_id in job_ids:
             # One job that cannot be saved, or is being deleted, must not cost the others' backups.
             try:
                 backup_files[job_id] = await back_up_job(client, job_id, directory)
             except (ClusterError, ProtocolError, OSError) as error:
+                reasons[job_id] = str(error)
+            except ObjectStoreError as error:
+                # This raises in an outage, for which each further job would wait again.
+                directory.has_directory("")
                 reasons[job_id] = str(error)
         previous_models, unsaved_models = unsaved_models, _list_unsaved_models(backup_files)
         releasing_ids = {item[0] for item in unsaved_models if item in previous_models}

@@ -26,9 +26,11 @@ from rookfl.cluster.backup.missing_blobs import (
     find_record,
     retain_last_version,
 )
+from rookfl.cluster.backup.replacement import compute_source_digest
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import (
+    ARTIFACT_VERSION,
     ReleasedModel,
     ReleaseError,
     list_pinned_models,
@@ -36,7 +38,7 @@ from rookfl.core.records.releases import (
 )
 from rookfl.core.rounds.dependencies import get_protected_versions
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, apply_policy
+from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, RetainedBlobs, apply_policy
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.operator import JobStatus
 from rookfl.storage.state.records import encode_record
@@ -72,12 +74,13 @@ async def restore_job(
     directory = open_directory(directory)
     backup_file = read_backup(directory, job_id)
     listed_version = backup_file.backup.versions[-1].version
+    source_digest = compute_source_digest(backup_file)
     backup_file = await asyncio.to_thread(_remove_damaged_versions, backup_file, directory)
     versions = backup_file.backup.versions
     saved = versions[-1]
     try:
         # The cluster repeats this check, but only after the uploads.
-        restore_releases(backup_file.job.releases, 0, served_release, time.time())
+        history = restore_releases(backup_file.job.releases, 0, served_release, time.time())
     except ReleaseError as error:
         raise ClusterError(str(error)) from error
     saved_blobs = await asyncio.to_thread(directory.list_blobs, job_id)
@@ -123,12 +126,19 @@ async def restore_job(
     intact_blobs = set(list_retained_blobs(job)) - absent_blobs
     job = exclude_blobs(job, versions, absent_blobs)
     pins = (n for n in job.pinned_versions if n <= saved.version and job.retained.has_model(n))
-    job = structs.replace(job, pinned_versions=tuple(pins))
+    job = structs.replace(job, pinned_versions=tuple(pins), source_digest=source_digest)
     missing_blob_count = len(absent_blobs.intersection(list_retained_blobs(job)))
     omitted_blobs = intact_blobs.difference(list_retained_blobs(job))
     await _map_concurrently(
         upload_blob, [b for b in list_retained_blobs(job) if b not in absent_blobs]
     )
+    pruned_digests = []
+    for model in await _list_pruned_models(client, job_id, list_pinned_models(history)):
+        blob_id = BlobId(model.job_id, model.version, model.digest)
+        if model_file := await asyncio.to_thread(directory.read_blob, blob_id):
+            reply = await client.restore_blob(job_id, ARTIFACT_VERSION, model.digest, model_file)
+            generations.add(reply.generation)
+            pruned_digests.append(model.digest)
     evaluations = [
         structs.replace(item, state="cancelled") if item.state == "pending" else item
         for item in backup_file.evaluations
@@ -149,6 +159,7 @@ async def restore_job(
         min(generations),
         [] if withdraw_missing_releases else _list_cyclic_sources(directory, job),
         missing_blob_count,
+        pruned_digests,
     )
     status, omissions = await client.restore_job(job_id, request), []
     if saved.version < listed_version:
@@ -171,6 +182,22 @@ async def restore_job(
             f"but without {'; and without '.join(omissions)}"
         )
     return status
+
+
+async def _list_pruned_models(
+    client: OperatorClient, job_id: str, models: Sequence[ReleasedModel]
+) -> list[ReleasedModel]:
+    """Return those of `models` that belong to the cluster's other jobs, which have pruned them."""
+    models = [model for model in dict.fromkeys(models) if model.job_id != job_id]
+    sources = {job.job_id: job for job in await client.list_jobs()} if models else {}
+    return [
+        model
+        for model in models
+        if (source := sources.get(model.job_id))
+        and not RetainedBlobs(source.first_model_version, source.kept_versions).has_model(
+            model.version
+        )
+    ]
 
 
 def _remove_damaged_versions(backup_file: BackupFile, directory: BackupDirectory) -> BackupFile:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec import structs
 
@@ -20,44 +20,70 @@ from rookfl.cluster.backup.files import (
 )
 from rookfl.cluster.backup.missing_blobs import (
     exclude_pruned_blobs,
+    get_record,
     retain_last_version,
 )
+from rookfl.cluster.backup.replacement import find_lost_item
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import FleetEvaluation
-from rookfl.core.records.releases import (
-    get_last_release,
-)
+from rookfl.core.rounds.dependencies import get_protected_versions
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.administration import JobBackup
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.state.records import decode_job, encode_record
-from rookfl.system.errors import ClusterError
+from rookfl.system.errors import ClusterError, ObjectStoreError
 
 # Returns None if the source lacks the blob. A live one raises `blob_lost` unless it is pruned.
 BlobSource = Callable[[BlobId], Awaitable[bytes | None]]
+
+_MAX_ATTEMPT_COUNT = 4
+_CONCURRENT_READ_COUNT = 8
+
+
+class OutdatedRecordError(ClusterError):
+    """The source has deleted a blob without which the record that was read is incomplete."""
 
 
 async def back_up_job(
     client: OperatorClient, job_id: str, directory: DirectoryAddress
 ) -> BackupFile:
+    directory = open_directory(directory)
+    # A record that was read before the lock could replace a newer one.
+    with directory.hold_lock():
+        for _ in range(_MAX_ATTEMPT_COUNT - 1):
+            with contextlib.suppress(OutdatedRecordError):
+                return await _back_up_locked_job(client, job_id, directory)
+        return await _back_up_locked_job(client, job_id, directory)
+
+
+async def _back_up_locked_job(
+    client: OperatorClient, job_id: str, directory: BackupDirectory
+) -> BackupFile:
+    backup, evaluations = await client.get_backup(job_id), list[FleetEvaluation]()
+    job = decode_job(backup.job_record)
+
+    async def check_identity() -> None:
+        """A salt is never used again, so the earlier replies were those of `job`."""
+        if decode_job(await client.get_job_record(job_id)).salt != job.salt:
+            raise ClusterError("it was deleted and created again meanwhile; repeat the command")
+
     async def fetch_blob(blob_id: BlobId) -> bytes | None:
         try:
             return await client.get_blob(job_id, blob_id.version, blob_id.digest)
         except RefusalError as error:
             if error.code != ErrorCode.NOT_FOUND:
                 raise
-            return None
+        await check_identity()
+        return None
 
-    directory = open_directory(directory)
-    # A record that was read before the lock could replace a newer one.
-    with directory.hold_lock():
-        backup, evaluations = await client.get_backup(job_id), list[FleetEvaluation]()
-        before_id = decode_job(backup.job_record).evaluation_count + 1
-        while before_id > 1 and (page := await client.list_evaluations(job_id, before_id)):
-            evaluations += page
-            before_id = page[-1].evaluation_id
-        return await _write_locked_backup(backup, fetch_blob, directory, evaluations[::-1], True)
+    before_id = job.evaluation_count + 1
+    while before_id > 1 and (page := await client.list_evaluations(job_id, before_id)):
+        evaluations += page
+        before_id = page[-1].evaluation_id
+    if job.evaluation_count:
+        await check_identity()
+    return await _write_locked_backup(backup, fetch_blob, directory, evaluations[::-1], True)
 
 
 async def write_backup(
@@ -102,10 +128,10 @@ async def _write_locked_backup(
             )
 
     check_history(backup.versions)
-    if saved and not _can_replace_record(saved.job, job, is_live):
+    if saved and (lost_item := find_lost_item(saved, job, evaluations, is_live)):
         raise ClusterError(
-            f"{path} may hold releases, pins or evaluations that the source's record of job "
-            f"{job.job_id!r} lacks; use another directory"
+            f"{path} holds {lost_item}, which the source's record of job {job.job_id!r} lacks; "
+            "use another directory"
         )
     if saved and job.salt == saved.job.salt and backup.cluster_key_id is None:
         backup = structs.replace(backup, cluster_key_id=saved.backup.cluster_key_id)
@@ -127,29 +153,29 @@ async def _write_locked_backup(
             pruned_blobs.add(blob_id)
         return content
 
-    verified_blobs = (
-        await asyncio.to_thread(_list_verified_blobs, directory, saved) if saved else ()
-    )
-    versions, absent_blobs = await _copy_blobs(
-        job, backup.versions, fetch_unless_lost, directory, verified_blobs
-    )
+    versions, absent_blobs = await _copy_blobs(job, backup.versions, fetch_unless_lost, directory)
     check_history(versions)
     job = retain_last_version(job, versions[-1].version)
-    job = exclude_pruned_blobs(job, versions, pruned_blobs.intersection(absent_blobs))
+    job = _exclude_unneeded_blobs(job, versions, pruned_blobs)
     missing_blobs = [blob_id for blob_id in absent_blobs if blob_id not in pruned_blobs]
     backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
     return write_backup_file(directory, BackupFile(2, backup, missing_blobs, list(evaluations)))
 
 
-def _list_verified_blobs(directory: BackupDirectory, saved: BackupFile) -> set[BlobId]:
-    """Return the blobs that were read back before `saved` was written, and are unchanged."""
-    job = saved.job
-    unchanged_blobs = directory.list_unchanged_blobs(job.job_id, format_backup_name(job.job_id))
-    return unchanged_blobs.difference(saved.missing_blobs).intersection(
-        BlobId(job.job_id, record.version, digest)
-        for record in saved.backup.versions
-        for digest in job.get_retained_digests(record)
-    )
+def _exclude_unneeded_blobs(job: Job, versions: list[VersionRecord], blob_ids: set[BlobId]) -> Job:
+    """Return `job` without the pruned `blob_ids`. Raises `OutdatedRecordError` if it needs one.
+
+    A withdrawal or an unpinning since `job` was read lets the source delete such a blob.
+    """
+    if all(blob_id.version <= versions[-1].version for blob_id in blob_ids):
+        reduced = exclude_pruned_blobs(job, versions, blob_ids)
+        needed_versions = filter(job.retained.has_model, get_protected_versions(job))
+        if all(map(reduced.retained.has_model, needed_versions)) and not any(
+            item.digest in reduced.get_retained_digests(get_record(versions, item.version))
+            for item in blob_ids
+        ):
+            return reduced
+    raise OutdatedRecordError("the cluster has deleted blobs during the copy; repeat the command")
 
 
 def _replace_rebuilt_records(backup: JobBackup, other: JobBackup) -> JobBackup:
@@ -181,46 +207,55 @@ def _is_stopped_by_other_cluster(saved: BackupFile, job: Job, cluster_key_id: st
     )
 
 
-def _can_replace_record(saved: Job, job: Job, is_live: bool) -> bool:
-    """A disk may be older than the backup, and so may a job that was restored from another one."""
-    if is_live:
-        return job.salt == saved.salt or (
-            job.evaluation_count >= saved.evaluation_count
-            and get_last_release(job.releases).number >= get_last_release(saved.releases).number
-        )
-    return job.replace_retained(saved.retained) == saved or (
-        (job.last_used_round_id, job.latest.version)
-        > (saved.last_used_round_id, saved.latest.version)
-    )
-
-
 async def _copy_blobs(
-    job: Job,
-    versions: list[VersionRecord],
-    fetch_blob: BlobSource,
-    directory: BackupDirectory,
-    verified_blobs: Collection[BlobId],
+    job: Job, versions: list[VersionRecord], fetch_blob: BlobSource, directory: BackupDirectory
 ) -> tuple[list[VersionRecord], list[BlobId]]:
     """Return the versions up to the last with a model and a manifest, and their absent blobs."""
-    versions, missing_blobs = list(versions), list[BlobId]()
-    for record in reversed(versions.copy()):
-        is_last, retained_digests = record == versions[-1], job.get_retained_digests(record)
-        required_digests = record.permanent_digests if is_last else []
-        absent_blobs = []
-        for digest in dict.fromkeys(required_digests + retained_digests):
-            blob_id = BlobId(job.job_id, record.version, digest)
-            if blob_id in verified_blobs and not is_last:
-                continue
-            if await asyncio.to_thread(directory.read_blob, blob_id) is not None:
-                continue
-            if (content := await fetch_blob(blob_id)) is None:
-                absent_blobs.append(blob_id)
-            else:
-                await asyncio.to_thread(directory.write_blob, blob_id, content)
-        if is_last and (record.is_lost or any(b.digest in required_digests for b in absent_blobs)):
-            versions.pop()
-        else:
-            missing_blobs += (b for b in absent_blobs if b.digest in retained_digests)
-    if not versions:
+    versions = list(versions)
+    while versions:
+        last = versions[-1]
+        required_blobs = [BlobId(job.job_id, last.version, item) for item in last.permanent_digests]
+        if not (last.is_lost or await _complete_blobs(required_blobs, fetch_blob, directory)):
+            break
+        versions.pop()
+    else:
         raise ClusterError(f"the source has no complete version of job {job.job_id!r}")
-    return versions, missing_blobs
+    # The newest come first, because sums expire during a long copy.
+    blob_ids = [
+        blob_id
+        for record in reversed(versions)
+        for digest in dict.fromkeys(job.get_retained_digests(record))
+        if (blob_id := BlobId(job.job_id, record.version, digest)) not in required_blobs
+    ]
+    return versions, await _complete_blobs(blob_ids, fetch_blob, directory)
+
+
+async def _complete_blobs(
+    blob_ids: Sequence[BlobId], fetch_blob: BlobSource, directory: BackupDirectory
+) -> list[BlobId]:
+    """Write each blob that `directory` does not deliver intact. Return those that neither has.
+
+    Only a read proves that a copy is intact: storage is damaged without a change of its metadata.
+    """
+
+    def check_copy(blob_id: BlobId) -> bool | Exception:
+        try:
+            return directory.read_blob(blob_id) is not None
+        except (ObjectStoreError, OSError) as error:
+            return error
+
+    absent_blobs = []
+    for start in range(0, len(blob_ids), _CONCURRENT_READ_COUNT):
+        batch = blob_ids[start : start + _CONCURRENT_READ_COUNT]
+        results = await asyncio.gather(*(asyncio.to_thread(check_copy, item) for item in batch))
+        for blob_id, result in zip(batch, results, strict=True):
+            if result is True:
+                continue
+            # A write loses nothing, whatever has failed the read, and it fails in an outage.
+            if (content := await fetch_blob(blob_id)) is not None:
+                await asyncio.to_thread(directory.write_blob, blob_id, content)
+            elif isinstance(result, Exception):
+                raise result
+            else:
+                absent_blobs.append(blob_id)
+    return absent_blobs

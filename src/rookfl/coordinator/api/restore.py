@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+from collections.abc import Collection
 from functools import partial
 
 import msgspec
@@ -10,6 +11,7 @@ from aiohttp import web
 
 from rookfl.coordinator.api import restored_job
 from rookfl.coordinator.api.dependencies import RelatedWrites, prepare_job_write
+from rookfl.coordinator.api.restored_models import list_pruned_models, restore_pruned_model
 from rookfl.coordinator.api.retention_commands import discard_uploads
 from rookfl.coordinator.releases.restoration import (
     has_blob,
@@ -187,8 +189,11 @@ class RestoreRoutes:
             for digest in plan.input_digests
         }
         job, publication = await asyncio.to_thread(restored_job.add_first_version, plan, blobs)
+        models = await list_pruned_models(view, self._replicator, job, restore.pruned_model_digests)
         # A refusal must precede the first write.
-        await self._resolve_dependencies(job, restore)
+        await self._resolve_dependencies(job, restore, {model.job_id for model in models})
+        for model in models:
+            await restore_pruned_model(view, self._replicator, job, model)
         for digest in job.get_retained_digests(job.latest):
             blob_id = job.create_blob_id(job.latest.version, digest)
             await self._replicator.store_on_live(blob_id, publication.blobs[digest])
@@ -247,7 +252,10 @@ class RestoreRoutes:
                 )
                 raise RefusalError(ErrorCode.INVALID_REQUEST, message)
 
-    async def _resolve_dependencies(self, job: Job, restore: Restore) -> tuple[Job, RelatedWrites]:
+    async def _resolve_dependencies(
+        self, job: Job, restore: Restore, unchecked_ids: Collection[str] = ()
+    ) -> tuple[Job, RelatedWrites]:
+        """The models of the jobs in `unchecked_ids` count as present."""
         view, may_withdraw = self._view, restore.withdraw_missing_releases
 
         async def read_page(page_index: int) -> list[VersionRecord]:
@@ -259,6 +267,7 @@ class RestoreRoutes:
 
         view.snapshot.check_readable_jobs("a restore")
         later_ids = set(restore.cyclic_job_ids) - view.snapshot.jobs.keys() - {job.job_id}
+        later_ids.update(unchecked_ids)
         saved_release = get_last_release(records.decode_job(restore.backup.job_record).releases)
         has_new_fallback = restore.served_release not in (None, saved_release.number)
         job = await remove_missing_releases(

@@ -186,6 +186,9 @@ async def discard_uploads(view: ClusterView, job_id: str, generation: int) -> No
 
 
 def _check_before_version(job: Job, before_version: int) -> None:
+    # `latest - N` is such a number for N rounds after a restore, and follows every saved version.
+    if gap := job.numbering.describe_gap(before_version):
+        raise RefusalError(ErrorCode.INVALID_REQUEST, f"before_version is {before_version}, {gap}")
     if before_version > (limit := job.recent_versions[0].version):
         raise RefusalError(
             ErrorCode.INVALID_REQUEST,

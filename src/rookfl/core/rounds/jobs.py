@@ -94,6 +94,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     earlier_salts: tuple[str, ...] | UnsetType = UNSET
     # In a restored job: what tombstones identify it by, across all of its restores.
     lineage_digest: str | UnsetType = UNSET
+    # In a restored job: identifies the releases, pins and evaluations of the backup's record.
+    source_digest: str | UnsetType = UNSET
     # Those of the most recent operator commands, oldest first. `format_command_key` has more.
     idempotency_keys: tuple[str, ...] = ()
     blocked_reason: str | None = None

@@ -22,7 +22,7 @@ class RetentionConfig(Settings, frozen=True):
 
 
 class RetainedBlobs(Struct, frozen=True):
-    """What has not been deleted. It only ever shrinks, whatever the policy becomes."""
+    """What has not been deleted. Only a restore of a release adds to it, whatever the policy is."""
 
     # Earlier versions have no model, except for `kept_versions`.
     first_model_version: int = 0
@@ -40,12 +40,12 @@ class RetainedBlobs(Struct, frozen=True):
         return version >= self.first_model_version or version in self.kept_versions
 
     def list_changed_ranges(self, earlier: "RetainedBlobs", latest_version: int) -> list[range]:
-        """Return ranges that cover the versions that have lost a blob since `earlier`."""
+        """Return ranges that cover the versions that have lost or gained a blob since `earlier`."""
         ranges = [
             range(earlier.first_model_version, self.first_model_version),
             range(earlier.first_sum_version, self.first_sum_version),
             range(earlier.first_manifest_version, self.first_manifest_version),
-            *(range(n, n + 1) for n in {*earlier.kept_versions} - {*self.kept_versions}),
+            *(range(n, n + 1) for n in {*earlier.kept_versions} ^ {*self.kept_versions}),
         ]
         if (
             self.last_erased_version != earlier.last_erased_version

@@ -15,7 +15,9 @@ from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.records.releases import list_pinned_models
 from rookfl.protocol.errors import RefusalError
+from rookfl.system.errors import ClusterError
 from testkit.jobs import Job, create_config
+from testkit.operations import delete_job
 from tests.integration.coordinator.blobs import get_job_directory, publish_versions
 
 
@@ -53,6 +55,56 @@ async def test_backup_saves_the_models_of_releases_made_meanwhile(job, tmp_path,
     assert [(model.job_id, model.version) for model in models] == [(job.job_id, 1), ("c", 0)]
     for model in models:
         assert read_backup(tmp_path, model.job_id).backup.versions[-1].model_digest == model.digest
+
+
+def run_before_first_download(operator, change):
+    async def get_blob_after_change(*arguments):
+        del operator.get_blob
+        await change()
+        return await operator.get_blob(*arguments)
+
+    operator.get_blob = get_blob_after_change
+
+
+async def test_job_that_is_created_again_meanwhile_is_not_saved_as_pruned(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await publish_versions(job, 2)
+    get_blob = job.operator.get_blob
+
+    async def get_blob_of_new_job(job_id, version, digest):
+        if version == 1:
+            del job.operator.get_blob
+            await delete_job(job)
+            await job.create(create_config(1, 1))
+        return await get_blob(job_id, version, digest)
+
+    job.operator.get_blob = get_blob_of_new_job
+    with pytest.raises(ClusterError, match="deleted and created again"):
+        await back_up_job(job.operator, job.job_id, tmp_path)
+    assert not list(tmp_path.glob("*.json"))
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+async def test_saved_releases_have_their_files_despite_a_withdrawal(
+    create_job, tmp_path, is_pruned
+):
+    job = await create_job(1, 1)
+    await publish_versions(job, 6)
+    operator, artifacts = job.operator, {} if is_pruned else {"words": b"words"}
+    await operator.release_version(job.job_id, 2, skip_gate=True)
+    await operator.release_version(job.job_id, 1, skip_gate=True, artifacts=artifacts)
+
+    async def withdraw_release():
+        await operator.withdraw_release(job.job_id, 2)
+        await operator.prune_job(job.job_id, 2 * is_pruned)
+
+    run_before_first_download(operator, withdraw_release)
+    saved = await back_up_job(operator, job.job_id, tmp_path)
+    await delete_job(job)
+    status = await restore_job(
+        operator, job.job_id, tmp_path, served_release=saved.job.releases[-1].number
+    )
+    assert (saved.missing_blobs, status.releases[-1].model.version) == ([], 2)
 
 
 async def test_restore_whose_uploads_are_lost_is_refused(

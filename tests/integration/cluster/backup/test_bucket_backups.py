@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 
 import pytest
 
@@ -9,7 +10,8 @@ from rookfl.cluster.archive import DirectoryArchive
 from rookfl.cluster.backup.directories import open_directory
 from rookfl.cluster.backup.expiry import expire_absent_jobs, expire_blobs
 from rookfl.cluster.backup.files import read_backup
-from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.job_set import back_up_jobs
+from rookfl.cluster.backup.restore import IncompleteRestoreError, restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.core.records.identifiers import BlobId
@@ -17,6 +19,7 @@ from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.storage import objects
 from rookfl.storage.objects import ObjectStore
 from rookfl.system.errors import ClusterError, ObjectStoreError
+from rookfl.tensors import compute_digest
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
 from testkit.operations import delete_job, run_command
@@ -153,29 +156,65 @@ async def test_restore_omits_nothing_because_of_the_store(
     digest = (await publish_versions(job, 1))[1].model_digest
     await back_up_job(job.operator, job.job_id, s3_url)
     await delete_job(job)
-    s3_proxy.select_fault = lambda method, path: digest in path and "unavailable"
-    with monkeypatch.context() as patch, pytest.raises(ObjectStoreError, match=digest):
-        patch.setattr(objects, "RETRY_SECONDS", 0)
-        await restore_job(job.operator, job.job_id, s3_url)
+    for fault in ("unavailable", "no_route"):
+        s3_proxy.select_fault = lambda method, path, fault=fault: path.endswith(digest) and fault
+        with monkeypatch.context() as patch, pytest.raises(ObjectStoreError, match=digest):
+            patch.setattr(objects, "RETRY_SECONDS", 0)
+            await restore_job(job.operator, job.job_id, s3_url)
 
     faults = itertools.cycle(["wrong_bytes", None])
     s3_proxy.select_fault = lambda method, path: path.endswith(digest) and next(faults)
     assert (await restore_job(job.operator, job.job_id, s3_url)).latest.model_digest == digest
 
 
-async def test_periodic_backup_reads_only_new_and_changed_blobs(create_job, s3_url, s3_proxy):
-    job = await create_job(1, 1)
-    records = await publish_versions(job, 2)
+async def create_job_with_random_models(create_job, version_count):
+    """SeaweedFS has the bytes of each returned model only in that version's objects."""
+    job, models = await create_job(1, 1, {"a": [1, 2], "b": [random.random()]}), []
+    await publish_versions(job, version_count)
+    for version in range(version_count + 1):
+        models.append(await job.operator.get_model(job.job_id, version))
+    return job, models
+
+
+async def test_periodic_backup_repairs_damage_and_writes_nothing_else(
+    create_job, s3_url, s3_server, s3_proxy, monkeypatch
+):
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
+    job, models = await create_job_with_random_models(create_job, 3)
     await back_up_job(job.operator, job.job_id, s3_url)
-    # A listing has times in whole seconds.
+    # A listing has times in whole seconds. The job's file is then newer than every blob.
     await asyncio.sleep(1.1)
     await back_up_job(job.operator, job.job_id, s3_url)
-    ObjectStore(s3_url).write_object(f"blobs/{job.job_id}/1/{records[1].model_digest}", b"wrong")
+    blob_ids = [BlobId(job.job_id, n, compute_digest(models[n])) for n in (1, 3)]
+    for blob_id in blob_ids:
+        s3_server.flip_bit(models[blob_id.version][-12:])
+        assert open_directory(s3_url).read_blob(blob_id) is None
     s3_proxy.requests.clear()
 
     await back_up_job(job.operator, job.job_id, s3_url)
-    assert not any(f"/{job.job_id}/0/" in path for _, path in s3_proxy.requests)
-    assert open_directory(s3_url).read_blob(BlobId(job.job_id, 1, records[1].model_digest))
+    written_paths = [p for method, p in s3_proxy.requests if method == "PUT" and "/blobs/" in p]
+    assert len(written_paths) == len(blob_ids)
+    assert list(map(open_directory(s3_url).read_blob, blob_ids)) == models[1::2]
+
+
+async def test_restore_names_a_damaged_object(create_job, s3_url, s3_server, monkeypatch):
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
+    job, models = await create_job_with_random_models(create_job, 2)
+    await back_up_job(job.operator, job.job_id, s3_url)
+    await delete_job(job)
+    s3_server.flip_bit(models[1][-12:])
+
+    with pytest.raises(IncompleteRestoreError, match="without the model of version 1"):
+        await restore_job(job.operator, job.job_id, s3_url)
+    assert await job.operator.get_model(job.job_id, 2) == models[2]
+
+
+async def test_failing_object_costs_no_other_job(create_job, s3_url, s3_proxy, monkeypatch):
+    monkeypatch.setattr(objects, "RETRY_SECONDS", 0)
+    job, other = [await create_job(1, 1) for _ in range(2)]
+    s3_proxy.select_fault = lambda method, path: f"{job.job_id}.json" in path and "unavailable"
+    [saved], [error] = await back_up_jobs(job.operator, [job.job_id, other.job_id], s3_url)
+    assert saved.job.job_id == other.job_id and job.job_id in error
 
 
 async def test_sums_of_a_deleted_private_job_expire(create_job, s3_url):

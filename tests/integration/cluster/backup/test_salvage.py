@@ -249,7 +249,18 @@ async def test_job_is_saved_without_a_release_record_that_has_no_intact_copy(job
 
     output = await run_incomplete_salvage(job, tmp_path)
     assert f"without its damaged {JOB_PREFIX}{job.job_id}/release" in output
+    assert "its releases, its pins and the origin of its initial model" in output
     assert read_backup(tmp_path, job.job_id).backup.versions == records
+
+
+async def test_lost_release_record_does_not_replace_the_saved_one(job, tmp_path):
+    await job.operator.release_version(job.job_id, 0, skip_gate=True)
+    saved = await back_up_job(job.operator, job.job_id, tmp_path)
+    await publish_versions(job, 1)
+    await stop_and_damage_etcd(job, "member/snap/db", "webhook_event_count")
+
+    assert "holds a release of version 0" in await run_incomplete_salvage(job, tmp_path)
+    assert read_backup(tmp_path, job.job_id) == saved
 
 
 async def test_later_write_of_a_job_with_a_similar_id_is_no_damage(job, transport, tmp_path):

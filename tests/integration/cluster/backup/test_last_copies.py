@@ -1,0 +1,179 @@
+"""No command deletes or overwrites the last copy of something that may be needed."""
+
+import errno
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from rookfl.cluster.archive import DirectoryArchive
+from rookfl.cluster.backup.expiry import delete_backup, expire_blobs
+from rookfl.cluster.backup.files import read_backup
+from rookfl.cluster.backup.job_set import back_up_jobs
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job, write_backup
+from rookfl.core.settings.retention import RetentionConfig
+from rookfl.protocol.errors import RefusalError
+from rookfl.storage.state.records import decode_job, encode_record
+from rookfl.system.errors import ClusterError
+from testkit.jobs import create_config
+from testkit.operations import delete_job
+from testkit.restores import delete_and_restore_job
+from testkit.waiting import wait_until
+from tests.integration.coordinator.blobs import get_job_directory, publish_versions
+
+
+async def add_versions(job, count):
+    for _ in range(count):
+        status = await job.operator.roll_back_job(job.job_id, 0)
+    return status.latest.version
+
+
+@pytest.mark.parametrize("subject", ["a release", "the pin", "evaluation"])
+async def test_job_from_an_older_copy_does_not_replace_the_record(create_job, tmp_path, subject):
+    job, directory = await create_job(1, 1), tmp_path / "backup"
+    operator = job.operator
+    await back_up_job(operator, job.job_id, tmp_path / "older")
+    if subject == "a release":
+        await operator.release_version(job.job_id, 0, skip_gate=True, artifacts={"a": b"a"})
+    elif subject == "the pin":
+        await operator.pin_version(job.job_id, 0)
+    else:
+        await operator.start_evaluation(job.job_id, 0)
+        await operator.cancel_evaluation(job.job_id, 1)
+    saved = await back_up_job(operator, job.job_id, directory)
+    await delete_job(job)
+    await restore_job(operator, job.job_id, tmp_path / "older")
+    # As many releases and evaluations, with other contents.
+    await operator.release_version(job.job_id, 0, skip_gate=True)
+    await operator.start_evaluation(job.job_id, 0)
+    await operator.cancel_evaluation(job.job_id, 1)
+
+    with pytest.raises(ClusterError, match=f"holds {subject} .*use another directory"):
+        await back_up_job(operator, job.job_id, directory)
+    assert read_backup(directory, job.job_id) == saved
+
+
+async def test_commands_after_a_restore_do_not_stop_the_periodic_backup(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await job.operator.pin_version(job.job_id, 0)
+    await delete_and_restore_job(job, tmp_path)
+    await job.operator.unpin_version(job.job_id, 0)
+    assert (await back_up_job(job.operator, job.job_id, tmp_path)).job.pinned_versions == ()
+
+
+async def test_earlier_secondary_records_do_not_replace_the_saved_ones(create_job, tmp_path):
+    """A salvage can join the last round record with an earlier release or quality record."""
+    job = await create_job(1, 1)
+    operator = job.operator
+    history = (await operator.release_version(job.job_id, 0, skip_gate=True)).releases
+    await operator.withdraw_release(job.job_id, 1)
+    earlier = await operator.get_backup(job.job_id)
+    await add_versions(job, 1)
+    later = await operator.get_backup(job.job_id)
+
+    async def write_changed_backup(backup, **changes):
+        record = encode_record(structs.replace(decode_job(backup.job_record), **changes))
+        await write_backup(structs.replace(backup, job_record=record), fetch_blob, tmp_path)
+
+    async def fetch_blob(blob_id):
+        return await operator.get_blob(job.job_id, blob_id.version, blob_id.digest)
+
+    flags = {"flagged_ranges": ((0, 0),)}
+    await write_changed_backup(earlier, **flags)
+    with pytest.raises(ClusterError, match="holds the regression guard's flag"):
+        await write_changed_backup(later)
+    with pytest.raises(ClusterError, match="holds release 2"):
+        await write_changed_backup(later, releases=tuple(history), **flags)
+    await write_changed_backup(later, **flags)
+
+
+@pytest.mark.parametrize("case", ["across_gap", "before_gap", "damaged_link"])
+async def test_outdated_backup_is_deleted_without_the_live_archive(create_job, tmp_path, case):
+    job, directory = await create_job(1, 1), tmp_path / "backup"
+    operator, archive = job.operator, DirectoryArchive(directory)
+    records = await publish_versions(job, 2)
+    await back_up_job(operator, job.job_id, directory)
+    shutil.copytree(directory, tmp_path / "copy")
+    await add_versions(job, 1)
+    await back_up_job(operator, job.job_id, directory)
+    await delete_job(job)
+    restored_version = (await restore_job(operator, job.job_id, tmp_path / "copy")).latest.version
+    await add_versions(job, 5)
+    before_version = 2 if case == "before_gap" else restored_version + 1
+    await operator.archive_manifests(job.job_id, before_version, archive)
+    if case == "damaged_link":
+        [path] = directory.glob(f"blobs/*/{restored_version}/*")
+        path.write_bytes(b"damaged")
+
+    assert delete_backup(directory, job.job_id) == (5 if case == "damaged_link" else 4)
+    for record in records:
+        assert archive.read_blob(job.job_id, record.version, record.manifest_digest)
+        assert not archive.read_blob(job.job_id, record.version, record.model_digest)
+
+
+async def test_deleted_backup_leaves_the_first_manifest_of_a_new_job(create_job, tmp_path):
+    job, archive = await create_job(1, 1), DirectoryArchive(tmp_path)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await job.create(create_config(1, 1))
+    await add_versions(job, 4)
+    await job.operator.archive_manifests(job.job_id, 1, archive)
+
+    delete_backup(tmp_path, job.job_id)
+    assert await job.operator.has_archived_manifest(job.job_id, 0, archive)
+
+
+async def test_skipped_number_is_no_bound_for_a_deletion(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await add_versions(job, 2)
+    version, operator = await delete_and_restore_job(job, tmp_path), job.operator
+    message = f"skipped: version {version} follows version 2"
+    with pytest.raises(RefusalError, match=message):
+        await operator.prune_job(job.job_id, version - 10)
+    await back_up_job(operator, job.job_id, tmp_path)
+    with pytest.raises(ClusterError, match=message):
+        expire_blobs(tmp_path, job.job_id, version - 10)
+    assert (await operator.prune_job(job.job_id, 2)).first_model_version == 2
+
+
+async def test_restore_returns_a_released_model_to_the_job_that_pruned_it(create_job, tmp_path):
+    job = await create_job(1, 1)
+    source = await create_job(1, 1, retention=RetentionConfig(4, versions_per_doubling=0))
+    operator, digest = job.operator, (await publish_versions(source, 1))[1].model_digest
+    await operator.release_version(job.job_id, 1, source_job_id=source.job_id, skip_gate=True)
+    await back_up_jobs(operator, [job.job_id, source.job_id], tmp_path)
+    await delete_job(job)
+    await add_versions(source, 5)
+    paths = [get_job_directory(source, n) / "1" / digest for n in job.cluster.coordinator_names]
+    await wait_until(lambda: not any(map(Path.exists, paths)))
+    # The periodic commands run before the restore.
+    await back_up_job(operator, source.job_id, tmp_path)
+    expire_blobs(tmp_path, source.job_id)
+
+    await restore_job(operator, job.job_id, tmp_path, served_release=1)
+    await add_versions(source, 1)
+    assert (await operator.get_job(source.job_id)).kept_versions == (0, 1)
+    assert all(map(Path.exists, paths))
+    client = job.devices[0].client
+    content = await client.download_model((await client.get_release()).model)
+    assert content == await operator.get_model(source.job_id, 1)
+
+
+async def test_unreachable_file_is_not_taken_for_a_damaged_one(create_job, tmp_path, monkeypatch):
+    job = await create_job(1, 1)
+    digest = (await publish_versions(job, 1))[1].model_digest
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    read_bytes = Path.read_bytes
+
+    def read_unless_stale(path):
+        if path.name == digest:
+            raise OSError(errno.ESTALE, "Stale file handle")
+        return read_bytes(path)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="Stale"):
+        patch.setattr(Path, "read_bytes", read_unless_stale)
+        await restore_job(job.operator, job.job_id, tmp_path)
+    assert (await restore_job(job.operator, job.job_id, tmp_path)).latest.model_digest == digest
