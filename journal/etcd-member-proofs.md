@@ -69,7 +69,19 @@ The tests of the checksum keys became `test_read_fails_unless_a_majority_agrees`
 
 etcd inherits `PATH`, `GOMAXPROCS`, `SSL_CERT_FILE`, `SSL_CERT_DIR` and the documented `ETCD_*` variables, except those that repeat a flag, which etcd treats as fatal.
 
-## The limit that remains
+## The host's memory witnesses its volume
 
-A volume that is reverted below the file system keeps its identity. [No rule can catch it](bugs/old-disk-of-release-0-5-is-trusted.md) while every coordinator that saw the later state is down.
-`docs/guarantees.md` states the bound, and `test_reverted_volume_loses_only_what_no_running_coordinator_has_seen` tests both sides of it.
+A volume that is reverted below the file system keeps its identity. That was called a limit, with a [proof](bugs/old-disk-of-release-0-5-is-trusted.md) that only state outside the two
+running disks could catch it. The proof was right, and the conclusion wrong: a reboot is already recognized, so that state need only last until the next reboot, and the kernel's memory does.
+
+After each counter is on the disk, and before it is reported, it is written to a file in `/dev/shm`. A disk whose counter is lower counts as a copy.
+
+| Choice | Alternative, and why not |
+|---|---|
+| A lower counter makes the member wait for witnesses | Making it rejoin. Three disks that are restored together, or a new cluster in the same directories, would never start. |
+| A missing file does the same | Ignoring it. Kubernetes reverts a volume between two pods, so that is the very case. The price is that a new container counts as a reboot. |
+| A disk that 0.6.0 ran last needs no file | Requiring it. A rolling upgrade with one dead coordinator would stop the cluster. |
+| The counter | The last disk identity. A crash between the two writes would look like a reversal. |
+| `/dev/shm` | `/run` needs a directory from the service manager, and containers often forbid the kernel's keyring. |
+
+[A reversal within one counter interval](bugs/volume-reverted-within-one-counter-interval.md) stays open.

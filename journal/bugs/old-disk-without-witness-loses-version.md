@@ -9,7 +9,7 @@ This was a documented limit. An independent tester (a model) showed that it publ
 **Fix.** Each counter is stored with the boot ID, and the device, inode and change time of a marker file. A copy of the files changes those, and
 a snapshot of the volume needs a reboot or another device. If the value differs, the member waits until it and the absent coordinators are no majority.
 Asking that at every start was rejected, because two of three crashed processes could then not restart alone.
-A volume that is unmounted, reverted and mounted as the same device without a reboot still has only the witnesses that answer.
+A volume that is unmounted, reverted and mounted as the same device without a reboot needed [a later fix](reverted-volume-stops-cluster.md).
 
 **Cost.** Availability. After a reboot, a member of three waits for both others. If one is lost
 for good, its replacement must start, with an empty disk. The log says so.

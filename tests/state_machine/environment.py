@@ -48,6 +48,8 @@ class MemoryDisk:
         blob_ids = (structs.replace(blob_id, generation=n) for n in range(self._max_generation + 1))
         return next((self.blobs[item] for item in blob_ids if item in self.blobs), None)
 
+    find_blob = read_blob
+
     def list_blobs(self, job_id, version, generation=0):
         return {
             key.digest: len(content)
@@ -71,6 +73,9 @@ class MemoryDisk:
 
     def read_progress(self, job_id, generation):
         return self.blobs.get(BlobId(job_id, -2, "progress", generation), b"")
+
+    def has_progress(self, job_id):
+        return any((key.job_id, key.digest) == (job_id, "progress") for key in self.blobs)
 
     def stage_progress(self, job_id, generation, content):
         self.write_blob(BlobId(job_id, -2, "staged", generation), content)

@@ -152,9 +152,13 @@ def wait_for_nodes(
 ) -> None:
     """Return once each node has reported that it is ready."""
     cluster, deadline = open_cluster(directory), time.monotonic() + timeout_seconds
-    while names := [name for name in names if not cluster.is_node_ready(name)]:
+    while problems := {name: p for name in names if (p := cluster.find_readiness_problem(name))}:
+        names = list(problems)
         if time.monotonic() > deadline:
-            raise CommandError(f"not ready after {timeout_seconds:g} s: {', '.join(names)}")
+            causes = escape_unprintable("; ".join(problems.values()))
+            raise CommandError(
+                f"not ready after {timeout_seconds:g} s: {', '.join(names)} ({causes})"
+            )
         time.sleep(_POLL_SECONDS)
 
 

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import ipaddress
+import json
 import os
 import secrets
 import signal as signals
@@ -163,6 +164,9 @@ class LocalCluster(ClusterDirectory):
         self._stop_nodes([name], signal)
 
     def is_node_ready(self, name: str) -> bool:
+        return self.find_readiness_problem(name) is None
+
+    def find_readiness_problem(self, name: str) -> str | None:
         scheme, _, authority = self.read_url(name).partition("://")
         connection = (
             http.client.HTTPSConnection(
@@ -176,9 +180,15 @@ class LocalCluster(ClusterDirectory):
         try:
             with contextlib.closing(connection):
                 connection.request("GET", "/health/ready")
-                return connection.getresponse().status == http.HTTPStatus.OK
-        except (OSError, http.client.HTTPException):
-            return False
+                response = connection.getresponse()
+                if response.status == http.HTTPStatus.OK:
+                    return None
+                content = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            return f"{name} does not answer: {error!r}"
+        with contextlib.suppress(ValueError, TypeError, KeyError):
+            return str(json.loads(content)["message"])
+        return f"{name} answers with status {response.status}"
 
     def wait_until_ready(
         self, names: Sequence[str] | None = None, timeout_seconds: float = _READY_TIMEOUT_SECONDS

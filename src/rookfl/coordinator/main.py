@@ -106,6 +106,8 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
                 raise UnavailableError(
                     f"the etcd member of {config.name} is not a voter; {member.wait_reason}"
                 )
+            if runtime.view.is_connected and runtime.view.is_member:
+                await coordinator.check_history()
             readiness = runtime.check_readiness()
             if runtime.view.status.is_compiling:
                 raise UnavailableError(f"{config.name} has not loaded its Numba kernels yet")

@@ -80,6 +80,7 @@ class Coordinator:
         self._terms = JobTerms(view, transport, self.replicator.count_coordinators, create_driver)
         self._placement = LeaderPlacement(view, transport)
         self._recovery = BlobRecovery(view, store, self.replicator)
+        self.check_history = self._recovery.check_history
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as task_group:
@@ -100,7 +101,8 @@ class Coordinator:
             raise UnavailableError(reason)
         match request:
             case GetBlob():
-                return await self._read_blob(request.blob_id)
+                model = await self._deriver.find_model(request.blob_id)
+                return model or await self.replicator.read_blob_for_peer(request.blob_id)
             case GetModelPart():
                 return request.select_part(await self._read_blob(request.blob_id))
             case StoreVersion():

@@ -65,7 +65,7 @@ class EtcdAdmin:
     ) -> None:
         self._session = session
         self._urls = list(urls)
-        self._timeout = aiohttp.ClientTimeout(timeout_seconds)
+        self._timeout_seconds = timeout_seconds
 
     async def get_status(self) -> MemberStatus:
         return await self._call_gateway("maintenance/status", {}, MemberStatus)
@@ -90,6 +90,19 @@ class EtcdAdmin:
     async def list_members(self) -> list[Member]:
         """The reply comes from one member's local state, and can be out of date."""
         return (await self._call_gateway("cluster/member/list", {}, _MemberList)).members
+
+    async def list_committed_members(self) -> list[Member]:
+        """Like `list_members`, with every change that a quorum had committed before this call."""
+        failures = []
+        for url in self._urls:
+            admin = EtcdAdmin(self._session, [url], self._timeout_seconds)
+            try:
+                # Only etcd 3.5 and later have a linearizable member list, but all have such reads.
+                await admin._call_gateway("kv/range", {"key": _CLUSTER_ID_KEY}, KeyPage)
+                return await admin.list_members()
+            except MembershipError as error:
+                failures.append(str(error))
+        raise MembershipError("; ".join(failures) or "no peer answered")
 
     async def remove_member(self, member_id: str) -> None:
         await self._call_gateway("cluster/member/remove", {"ID": member_id}, object)
@@ -122,11 +135,11 @@ class EtcdAdmin:
         await self._call_gateway("maintenance/alarm", request, object)
 
     async def _call_gateway(self, path: str, request: object, reply_type: type[T]) -> T:
-        failures = []
+        failures, timeout = [], aiohttp.ClientTimeout(self._timeout_seconds)
         for url in self._urls:
             try:
                 async with self._session.post(
-                    f"{url}/v3/{path}", json=request, timeout=self._timeout
+                    f"{url}/v3/{path}", json=request, timeout=timeout
                 ) as response:
                     body = await response.read()
                 if response.ok:

@@ -30,6 +30,7 @@ from rookfl.node.sessions import create_session
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_RESTART_DELAY_SECONDS = 10.0
 _LOG_INTERVAL_SECONDS = 5.0
+_MOVED_LEARNER_REASON = "the learner has moved, and cannot be promoted"
 
 _logger = logging.getLogger(__name__)
 
@@ -50,8 +51,8 @@ class EtcdMember:
         self._damage = DamageDetector(
             self._binary, self._member, self._directory.etcd_data_directory
         )
-        # Set while etcd runs as a learner that can never be promoted. It stops etcd.
-        self._is_unpromotable = False
+        # Why the running etcd can never become a voter, or "". It stops etcd.
+        self._rejoin_reason = ""
         self._is_resigning = False
         self._next_log_time = 0.0
         self.routes = [web.post(WITNESS_PATH, self._witness.handle_exchange)]
@@ -107,7 +108,8 @@ class EtcdMember:
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
                 continue
             except OSError as error:
-                _logger.error("etcd member is not started: %s", error)
+                self.wait_reason = f"etcd member is not started: {error}"
+                _logger.error("%s", self.wait_reason)
             if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
                 restart_delay = _RETRY_INTERVAL_SECONDS
             await asyncio.sleep(restart_delay)
@@ -165,8 +167,8 @@ class EtcdMember:
 
     async def _find_defect(self, peers: dict[str, str], version: tuple[int, int] | None) -> str:
         """Return why a member with a current disk must be replaced, or "" if it need not."""
-        if self._is_unpromotable:
-            return "the learner has moved, and cannot be promoted"
+        if self._rejoin_reason:
+            return self._rejoin_reason
         if not (self._damage.is_damaged and version):
             return ""
         peer_versions = []
@@ -200,7 +202,8 @@ class EtcdMember:
         absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
         if absent_names and 1 + len(absent_names) > len(self._config.coordinators) // 2:
             raise MembershipError(
-                "the host has rebooted, or its data directory was copied or has no identity, "
+                "the host has rebooted, the container is new, or the data directory was copied, "
+                "was reverted or has no identity, "
                 f"and only {sorted(absent_names)} can show that the disk is current; "
                 "start one of them, with an empty data directory if its disk is lost"
             )
@@ -227,13 +230,14 @@ class EtcdMember:
 
     async def _run_member(self, arguments: list[str]) -> None:
         witness, output, start_time = self._witness, EtcdOutput(), time.monotonic()
-        witness.is_counting, self._is_resigning, self._is_unpromotable = True, False, False
+        witness.is_counting, self._is_resigning, self._rejoin_reason = True, False, ""
         try:
             async with asyncio.TaskGroup() as group:
                 process = group.create_task(run_etcd(self._binary, arguments, output))
                 steps = (
                     self._promote_member(output),
                     self._announce_peer_url(),
+                    self._detect_removal(output),
                     self._compare_data(),
                 )
                 tasks = [process, *map(group.create_task, steps)]
@@ -242,7 +246,8 @@ class EtcdMember:
                     process.done()
                     or witness.is_disk_behind
                     or self._is_resigning
-                    or self._is_unpromotable
+                    or self._rejoin_reason
+                    or not witness.is_writable
                 ):
                     await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
                 for task in tasks:
@@ -280,7 +285,7 @@ class EtcdMember:
                     # etcd logs a promotion before it reports one, but the line can be in the pipe.
                     await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
                     if status.header.member_id not in output.voter_ids:
-                        self._is_unpromotable = True
+                        self._rejoin_reason = _MOVED_LEARNER_REASON
                         return
                 await self._update_peer_url(local_admin)
                 if not self._witness.has_cluster_id:
@@ -309,6 +314,18 @@ class EtcdMember:
                 await self._update_peer_url(self._create_admin(list(peers.values())))
             await asyncio.sleep(self._config.node_timeout_seconds)
 
+    async def _detect_removal(self, output: EtcdOutput) -> None:
+        """Without data, etcd takes its ID from any peer's member list, which can be out of date."""
+        await asyncio.sleep(self._config.node_timeout_seconds)
+        while not self.is_voting:
+            with contextlib.suppress(MembershipError):
+                if member_id := output.member_id:
+                    admin = self._create_admin(await self._find_peer_urls())
+                    members = await admin.list_committed_members()
+                    if member_id not in [member.member_id for member in members]:
+                        self._rejoin_reason = f"the cluster has removed member {int(member_id):x}"
+            await asyncio.sleep(self._config.node_timeout_seconds)
+
     async def _update_peer_url(self, admin: EtcdAdmin) -> None:
         """etcd keeps the old peer URL of a member that has moved with its data."""
         peer_url, members = self._member.peer_listener.url, await admin.list_members()
@@ -320,9 +337,8 @@ class EtcdMember:
                 _logger.info("etcd member has moved from %s to %s", member.peer_urls, peer_url)
                 return
         # A learner has no name until it has reached the leader.
-        self._is_unpromotable = any(
-            member.is_learner and member.name in ("", self._config.name) for member in members
-        )
+        if any(member.is_learner and member.name in ("", self._config.name) for member in members):
+            self._rejoin_reason = _MOVED_LEARNER_REASON
 
     async def _find_peer_urls(self) -> list[str]:
         """Return the client URLs of the members whose coordinators answer."""

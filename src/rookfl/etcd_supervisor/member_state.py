@@ -1,7 +1,9 @@
 """What a coordinator stores beside the data of its etcd member (journal/etcd-membership.md)."""
 
 import contextlib
+import errno
 import logging
+import os
 import shutil
 from typing import Literal
 
@@ -38,6 +40,8 @@ class MemberState(Struct, frozen=True):
     log_checkpoint: LogCheckpoint | None = None
     # Renewed with each counter from the start of etcd on.
     disk_identity: str | None = None
+    # False if release 0.6.0 or an earlier one, which keep no `HostCounter`, ran etcd last.
+    has_host_counter: bool = False
 
 
 class MemberDirectory:
@@ -92,7 +96,16 @@ class MemberDirectory:
     def write_state(self, state: MemberState) -> None:
         self._create_directory()
         content = json_checksums.add_checksum(msgspec.json.encode(state))
-        replace_file(self._state_file, content, self._state_file.with_suffix(".tmp"))
+        try:
+            replace_file(self._state_file, content, self._state_file.with_suffix(".tmp"))
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not self._state_file.exists():
+                raise
+            # etcd still writes to its preallocated log. A torn write here only causes a rejoin.
+            with self._state_file.open("r+b") as file:
+                file.write(content)
+                file.truncate()
+                os.fsync(file.fileno())
 
     def _read_verified_content(self) -> bytes:
         """Raises `msgspec.DecodeError`. A wrong counter would stop another coordinator's member."""

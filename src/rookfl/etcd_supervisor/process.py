@@ -23,6 +23,7 @@ _INFO_PREFIX = '{"level":"info"'
 # The only variables that etcd inherits. With `https_proxy`, Raft traffic would go to the proxy.
 _INHERITED_PATTERN = re.compile(r"PATH|GOMAXPROCS|SSL_CERT_(FILE|DIR)|ETCD_\w+")
 _CONFIGURATION_PATTERN = re.compile(r"switched to configuration voters=\(([\d ]*)\)")
+_MEMBER_ID_PATTERN = re.compile(r'"local-member-id":"([0-9a-f]+)"')
 _LOST_ENTRIES_PATTERN = re.compile(r"tocommit\(\d+\) is out of range")
 # Go's texts of ENOSPC, EDQUOT, EFBIG, EMFILE, ENFILE and ENOMEM, and its runtime's own failures.
 _RESOURCE_ERROR_PATTERN = re.compile(
@@ -39,6 +40,8 @@ class EtcdOutput:
 
     # Of Raft itself. The API's member list is a separate copy, which can differ.
     voter_ids: list[str] | None = None
+    # In decimal, like the API's. A member that reaches no leader answers no call.
+    member_id: str | None = None
     has_committed: bool = False
     # The leader has an acknowledgement of entries that this member's log lacks.
     has_lost_entries: bool = False
@@ -48,6 +51,8 @@ class EtcdOutput:
     def parse_line(self, line: str) -> None:
         if match := _CONFIGURATION_PATTERN.search(line):
             self.voter_ids = match[1].split()
+        if self.member_id is None and (match := _MEMBER_ID_PATTERN.search(line)):
+            self.member_id = str(int(match[1], 16))
         if match := _RESOURCE_ERROR_PATTERN.search(line):
             self.resource_error = match[0]
         self.has_committed |= "published local member to cluster" in line

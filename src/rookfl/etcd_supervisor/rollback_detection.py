@@ -18,6 +18,7 @@ from aiohttp import web
 from msgspec import Meta, Struct, structs
 
 from rookfl.auth.key_rings import KeyRing
+from rookfl.etcd_supervisor.host_counter import HostCounter
 from rookfl.etcd_supervisor.log_checkpoint import LostLogError, advance_checkpoint, is_log_intact
 from rookfl.etcd_supervisor.member_state import MemberDirectory
 from rookfl.node.config import CoordinatorConfig
@@ -59,6 +60,8 @@ class Witness:
         self._etcd_url = etcd_url
         self._peer_token = peer_token
         self._stored = directory.read_state()
+        self._host_counter = HostCounter(config.name, config.data_directory)
+        self._has_logged_host_error = False
         self._witnessed = dict(self._stored.witnessed)
         self._last_replies: dict[str, WitnessMessage] = {}
         self._was_admitted = False
@@ -67,6 +70,8 @@ class Witness:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="witness")
         self._is_founder = False
         self.is_counting = False
+        # False while the state cannot be stored. etcd must stop: no counter would cover its writes.
+        self.is_writable = True
         # etcd truncates a torn write when it opens its log, so no checkpoint may precede that.
         self.is_log_open = False
 
@@ -126,7 +131,12 @@ class Witness:
             return await self._run_blocking(lambda: is_log_intact(directory, checkpoint))
 
     async def is_disk_unchanged(self) -> bool:
-        """Return whether etcd last ran on these very files, since the host's last boot."""
+        """Return whether etcd last ran on this state of these very files, on this running host."""
+        host_counter = await self._run_blocking(self._host_counter.read_value)
+        if host_counter is None and self._stored.has_host_counter:
+            return False
+        if (host_counter or 0) > self._stored.counter:
+            return False
         identities = await self._run_blocking(self._directory.read_disk_identities)
         return self._stored.disk_identity in identities
 
@@ -150,6 +160,7 @@ class Witness:
                     await self._store_state(should_advance=self.is_counting)
                 except OSError as error:
                     _logger.warning("cannot store the witness counters: %s", error)
+                    self.is_writable = False
                 # Not awaited: an unreachable peer must not delay the reports to the others.
                 tasks.create_task(self.exchange_counters(session))
 
@@ -279,7 +290,8 @@ class Witness:
             if is_replaced or (should_advance and not self.is_disk_behind):
                 counter = max(counter, self._witnessed.get(name, 0)) + 1
             disk_identity = stored.disk_identity
-            if is_verified or (self.is_counting and counter > stored.counter):
+            is_current = is_verified or (self.is_counting and counter > stored.counter)
+            if is_current:
                 disk_identity = await self._run_blocking(
                     lambda: directory.renew_disk_identity(stored.disk_identity)
                 )
@@ -293,13 +305,27 @@ class Witness:
                 cluster_id=cluster_id or stored.cluster_id,
                 log_checkpoint=checkpoint,
                 disk_identity=disk_identity,
+                has_host_counter=stored.has_host_counter or is_current,
             )
             if state != stored:
                 await self._run_blocking(lambda: directory.write_state(state))
-                self._stored = state
+                self._stored, self.is_writable = state, True
+                if is_current:
+                    await self._store_host_counter(counter)
                 # A witnessed 0 marks a founder, and an added coordinator must not claim to be one.
                 if counter:
                     self._merge_counters({name: counter})
+
+    async def _store_host_counter(self, counter: int) -> None:
+        try:
+            await self._run_blocking(lambda: self._host_counter.write_value(counter))
+        except OSError as error:
+            if not self._has_logged_host_error:
+                _logger.error(
+                    "cannot write %s, so a restart of this node counts as a reboot: %s",
+                    *(self._host_counter.path, error),
+                )
+            self._has_logged_host_error = True
 
     async def _run_blocking(self, function: Callable[[], T]) -> T:
         call = asyncio.get_running_loop().run_in_executor(self._executor, function)

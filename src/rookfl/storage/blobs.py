@@ -60,8 +60,9 @@ class BlobStore:
         # Each directory from the job's up to the store's parent may have a new entry.
         for directory in path.parents[1:4]:
             sync_directory(directory)
-        if other_path.exists() and _read_file(other_path, blob_id.digest) is None:
-            other_path.unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            if other_path.exists() and _read_file(other_path, blob_id.digest) is None:
+                other_path.unlink()
 
     def renew_blob(self, blob_id: BlobId) -> bool:
         """Set the blob's modification time, and return whether it exists."""
@@ -74,11 +75,23 @@ class BlobStore:
 
     def read_blob(self, blob_id: BlobId) -> bytes | None:
         """Return None if the blob is missing, unreadable or corrupt."""
+        with contextlib.suppress(OSError):
+            return self.find_blob(blob_id)
+        return None
+
+    def find_blob(self, blob_id: BlobId) -> bytes | None:
+        """Return None if it is missing or corrupt. Raises `OSError` if a read error hides which."""
+        read_error = None
         for generation in {blob_id.generation, *self._generations.get(blob_id.job_id, ())}:
             path = self._get_path(blob_id, generation)
             for candidate in (path, path.with_suffix(COMPRESSED_SUFFIX)):
-                if (content := _read_file(candidate, blob_id.digest)) is not None:
-                    return content
+                try:
+                    if (content := _read_file(candidate, blob_id.digest)) is not None:
+                        return content
+                except OSError as error:
+                    read_error = error
+        if read_error:
+            raise read_error
         return None
 
     def list_blobs(self, job_id: str, version: int, generation: int = 0) -> dict[str, int]:
@@ -86,7 +99,7 @@ class BlobStore:
         directory = self._get_path(BlobId(job_id, version, ""), generation)
         sizes = {}
         for path in [directory, *directory.glob("*")]:
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(OSError):
                 digest = "" if path == directory else path.stem
                 sizes[digest] = _STAT_BLOCK_SIZE * path.stat().st_blocks
         return sizes
@@ -154,6 +167,11 @@ class BlobStore:
         except OSError:
             return b""
 
+    def has_progress(self, job_id: str) -> bool:
+        """Return whether this directory has had a whole history of the job's last generation."""
+        generation = max(self._generations.get(job_id, ()), default=0)
+        return bool(self.read_progress(job_id, generation))
+
     def stage_progress(self, job_id: str, generation: int, content: bytes) -> None:
         """The file is in the job's directory, so it is lost together with the blobs."""
         self._generations.setdefault(job_id, set()).add(generation)
@@ -210,8 +228,8 @@ def _is_json(content: Buffer) -> bool:
 def _read_file(path: Path, digest: str) -> bytes | None:
     try:
         return decode_blob(path.read_bytes(), str(path), digest)
-    except FileNotFoundError:
+    except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
         return None
     except OSError as error:
         logger.error("blob %s is unreadable or corrupt: %s", path, error)
-        return None
+        raise

@@ -14,6 +14,7 @@ from msgspec import structs
 
 from rookfl.etcd_supervisor import divergence
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.host_counter import HostCounter
 from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.etcd_supervisor.member_state import MemberState, request_bootstrap
 from rookfl.etcd_supervisor.process import create_etcd_arguments
@@ -25,6 +26,7 @@ from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import StateReplica
 from rookfl.storage.state.snapshot import Snapshot
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.etcd_supervisor import member_group
 from tests.integration.etcd_supervisor.disk_damage import PAGE_SIZE, zero_block
 from tests.integration.etcd_supervisor.member_group import (
@@ -345,18 +347,22 @@ async def test_member_with_a_changed_value_rejoins(group):
     assert [await group.get_member_id(index) for index in (1, 2)] == member_ids[1:]
 
 
+def restore_volume(group, index):
+    """The files of a reverted volume keep their identity."""
+    group.restore_disk(index)
+    directory = group.get_directory(index)
+    identity = directory.read_disk_identities()[0]
+    directory.write_state(structs.replace(directory.read_state(), disk_identity=identity))
+
+
 async def revert_volume(group, *, is_witness_down):
-    """Lose a write of member 1, as a reversal below the file system does. Return its key."""
+    """Lose a write of member 1, as a reversal below the file system does."""
     await group.kill_members(1, 2)
     group.copy_disk(1)
     await group.start_members(1)
     await group.write_key(0)  # Stored on members 0 and 1 only.
     await group.kill_members(*([0, 1] if is_witness_down else [1]))
-    group.restore_disk(1)
-    directory = group.get_directory(1)
-    identity = directory.read_disk_identities()[0]
-    directory.write_state(structs.replace(directory.read_state(), disk_identity=identity))
-    return max(group.written_keys)
+    restore_volume(group, 1)
 
 
 async def test_disk_without_an_identity_waits_for_its_only_witness(create_group):
@@ -377,18 +383,59 @@ async def test_disk_without_an_identity_waits_for_its_only_witness(create_group)
     await group.assert_recovered(1)
 
 
-@pytest.mark.parametrize("is_witness_down", [False, True])
-async def test_reverted_volume_loses_only_what_no_running_coordinator_has_seen(
-    create_group, is_witness_down
-):
-    """The bound in docs/guarantees.md."""
+async def test_reverted_volume_rejoins_beside_its_witness(create_group):
     group = await create_group()
-    key = await revert_volume(group, is_witness_down=is_witness_down)
+    await revert_volume(group, is_witness_down=False)
     await group.start_members(1, 2)
-    if is_witness_down:
-        group.written_keys.remove(key)
-    assert "key-0" in group.written_keys
     await group.assert_complete_data(1)
+
+
+async def is_member_waiting(group):
+    """Start members 1 and 2. Return whether member 1 waits for member 0, instead of voting."""
+    group.spawn_members(1, 2)
+    member = group.members[1]
+    await wait_until(lambda: member.is_voting or "can show that" in member.wait_reason)
+    return not member.is_voting
+
+
+@pytest.mark.parametrize("is_new_container", [False, True])
+async def test_reverted_volume_waits_for_its_only_witness(create_group, is_new_container):
+    group = await create_group()
+    await revert_volume(group, is_witness_down=True)
+    if is_new_container:
+        HostCounter(group.configs[1].name, group.configs[1].data_directory).path.unlink()
+    assert await is_member_waiting(group)
+
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
+
+
+async def test_disk_of_release_0_6_starts_while_another_coordinator_is_down(create_group):
+    group = await create_group()
+    await group.kill_members(0, 1, 2)
+    directory = group.get_directory(1)
+    directory.write_state(structs.replace(directory.read_state(), has_host_counter=False))
+    HostCounter(group.configs[1].name, group.configs[1].data_directory).path.unlink()
+    assert not await is_member_waiting(group)
+    await group.assert_complete_data(1)
+
+
+@mark_known_bug("volume-reverted-within-one-counter-interval")
+async def test_volume_that_is_reverted_within_one_counter_interval_waits(create_group):
+    group = await create_group()
+    await group.kill_members(2)
+    # The snapshot, the write and the crash all precede the next counter.
+    await group.members[1]._witness._write_lock.acquire()
+    group.find_etcd_process(1).suspend()
+    group.copy_disk(1)
+    group.find_etcd_process(1).resume()
+    await group.write_key(0)
+    await group.kill_members(0, 1)
+    restore_volume(group, 1)
+    is_waiting = await is_member_waiting(group)
+    with expect_bug():
+        assert is_waiting
 
 
 def create_store(group, index):

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextvars
+import errno
 import os
 import socket
 
 import aiohttp
 import pytest
+from aiohttp import web
 from msgspec import structs
 
+from rookfl.etcd_supervisor import member_state
 from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member_state import MemberDirectory, request_bootstrap
@@ -45,6 +48,43 @@ async def test_two_of_five_wiped_members_rejoin(create_group):
     await group.write_key(2)
     await group.assert_recovered(0)
     await group.assert_recovered(1)
+
+
+async def test_member_that_takes_its_removed_id_from_a_lagging_peer_rejoins(group):
+    listeners = [config.etcd_member.peer_listener for config in group.configs]
+    # etcd asks its peers for the member list in the order of their URLs.
+    lagging, emptied, _ = sorted(range(3), key=lambda index: listeners[index].url)
+    previous_id = await group.get_member_id(emptied)
+    async with group.session.get(listeners[lagging].url + "/members") as response:
+        content, cluster_id = await response.read(), response.headers["X-Etcd-Cluster-ID"]
+
+    async def get_old_members(request):
+        return web.Response(body=content, headers={"X-Etcd-Cluster-ID": cluster_id})
+
+    async def add_learner(admin, peer_url, add=EtcdAdmin.add_learner):
+        members = await add(admin, peer_url)
+        await group.kill_members(lagging)
+        await web.TCPSite(runner, listeners[lagging].host, listeners[lagging].port).start()
+        return members
+
+    application = web.Application()
+    application.router.add_get("/members", get_old_members)
+    runner = web.AppRunner(application, shutdown_timeout=0.1, access_log=None)
+    await runner.setup()
+    await group.kill_members(emptied)
+    group.wipe_disk(emptied)
+    try:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(EtcdAdmin, "add_learner", add_learner)
+            group.spawn_members(emptied)
+            await wait_until(group.get_directory(emptied).has_etcd_data)
+    finally:
+        await runner.cleanup()
+
+    await group.start_members(lagging)
+    await group.wait_for_voters(emptied)
+    assert await group.get_member_id(emptied) != previous_id
+    await group.assert_recovered(emptied)
 
 
 async def test_learner_of_dead_coordinator_does_not_block_rejoin(create_group):
@@ -360,16 +400,44 @@ async def test_killed_etcd_restarts_on_its_data(create_group):
     await group.assert_recovered(0)
 
 
+async def test_member_votes_only_while_its_counter_advances(create_group, monkeypatch):
+    group = await create_group()
+    previous_id, error_numbers = await group.get_member_id(0), [errno.ENOSPC]
+    directory, process = group.configs[0].data_directory, group.find_etcd_process(0)
+
+    def replace_file(path, *arguments, replace=member_state.replace_file):
+        if path.is_relative_to(directory):
+            raise OSError(error_numbers[-1], os.strerror(error_numbers[-1]))
+        replace(path, *arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(member_state, "replace_file", replace_file)
+        await group.wait_for_reports(0)
+        assert process.is_running()
+        error_numbers.append(errno.EIO)
+        await wait_until(lambda: group.find_etcd_process(0) is None)
+        await wait_until(lambda: os.strerror(errno.EIO) in group.members[0].wait_reason)
+    await group.wait_for_voters(0)
+    assert await group.get_member_id(0) == previous_id
+
+
 async def test_failing_state_writes_keep_the_data(create_group, monkeypatch):
     group = await create_group()
     previous_id = await group.get_member_id(0)
     failed_writes = []
 
-    def fail_write(directory, state):
-        failed_writes.append(state)
-        raise OSError(28, os.strerror(28))
+    def fail_allocation(*arguments):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def fail_write(directory, state, write_state=MemberDirectory.write_state):
+        """Every disk is full, and that of member 0 refuses a write in place too."""
+        if state.name == group.configs[0].name:
+            failed_writes.append(state)
+            fail_allocation()
+        write_state(directory, state)
 
     with monkeypatch.context() as patch:
+        patch.setattr(member_state, "replace_file", fail_allocation)
         patch.setattr(MemberDirectory, "write_state", fail_write)
         group.find_etcd_process(0).kill()
         await wait_until(lambda: len(failed_writes) >= 15)

@@ -96,7 +96,7 @@ class OperatorRoutes:
 
     async def _get_cluster(self, request: web.Request) -> web.Response:
         snapshot = await self._read_snapshot()
-        ready_nodes = snapshot.get_ready_nodes()
+        ready_nodes = snapshot.get_ready_nodes_with_history()
         nodes = [
             NodeStatus(
                 name=node.name,

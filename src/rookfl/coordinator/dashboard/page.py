@@ -149,7 +149,7 @@ class DashboardPage:
             state_age_seconds=age,
             has_majority=has_majority,
             is_stale=not (has_majority and view.has_classified_nodes),
-            ready_nodes=snapshot.get_ready_nodes(),
+            ready_nodes=snapshot.get_ready_nodes_with_history(),
             reachable_instances=monitor.reachable_instances,
             low_disk_names=list_low_disk_names(snapshot),
             key_holders=self._list_key_holders(),

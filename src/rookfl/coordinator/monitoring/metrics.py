@@ -81,10 +81,10 @@ class CoordinatorCollector(Collector):
         )
         # The last snapshot of a coordinator that is cut off would contradict the current ones.
         if view.is_ready:
-            ready_nodes = snapshot.get_ready_nodes()
+            ready_nodes = snapshot.get_ready_nodes_with_history()
             yield create_metric(
                 "cluster_node_ready",
-                "1 if a registered node sends heartbeats and accepts work.",
+                "1 if a registered node sends heartbeats, accepts work and lacks no blobs.",
                 {(n.name, n.role): n.instance in ready_nodes for n in snapshot.nodes.values()},
                 ["node", "role"],
             )

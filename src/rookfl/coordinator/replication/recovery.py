@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import time
 from collections.abc import Iterable, Iterator
 from functools import partial
@@ -13,7 +14,7 @@ from msgspec import Struct
 
 from rookfl.coordinator.releases.artifacts import UPLOAD_LIFETIME_SECONDS
 from rookfl.coordinator.releases.restoration import read_blob_unless_lost
-from rookfl.coordinator.replication.replicator import BlobReplicator, BlobWriteError
+from rookfl.coordinator.replication.replicator import BlobReadError, BlobReplicator, BlobWriteError
 from rookfl.coordinator.replication.unpublished import UnpublishedSecretEraser
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
@@ -43,6 +44,8 @@ _MAX_RETRY_SECONDS = 1.0
 _CONCURRENT_JOB_COUNT = 4
 _PROGRESS_INTERVAL_SECONDS = 10.0
 _DISK_CHECK_SECONDS = 1.0
+# In multiples of node_timeout_seconds: the age of the versions that a ready node may be fetching.
+_MAX_LAG_FACTOR = 5
 _VERIFICATION_LIFETIME_SECONDS = 60.0
 # The result must outlast the other coordinators' verifications, which start after this one.
 _VERIFICATION_LIFETIME_FACTOR = 20
@@ -67,8 +70,9 @@ class _Progress(Struct, frozen=True):
 class _Failure(Struct, frozen=True):
     since: float
     retry_at: float
-    # False if etcd or a peer did not answer.
+    # False if etcd or a peer did not answer, which concerns every job.
     is_local: bool
+    message: str
 
 
 class BlobRecovery:
@@ -85,6 +89,12 @@ class BlobRecovery:
         self._verified_until: dict[str, float] = {}
         self._changed_job_ids: set[str] = set()
         self._failures: dict[str, _Failure] = {}
+        # The jobs whose every retained blob this process has seen in the directory.
+        self._listed_job_ids: set[str] = set()
+        # By job ID: the arguments of a `_check_blob` that has failed.
+        self._failed_repairs: dict[str, tuple[BlobId, VersionRecord | None]] = {}
+        # The start of the last pass after which no job lacked a blob.
+        self._complete_at = -math.inf
         self._loop = asyncio.get_running_loop()
         view.events.job_listeners.append(lambda job_id, *_: self._changed_job_ids.add(job_id))
 
@@ -93,6 +103,35 @@ class BlobRecovery:
             task_group.create_task(self._run_catch_up())
             task_group.create_task(self._run_scrub())
             task_group.create_task(self._save_progress())
+
+    async def check_history(self) -> None:
+        """Raise `UnavailableError` with the cause unless another coordinator can be replaced.
+
+        Serving needs less: a node that lacks the blobs of one job still serves the others.
+        """
+        if await self._read_disk_identity() != self._disk_identity:
+            self._complete_at, self._next_disk_check_at = -math.inf, 0.0
+        name, max_lag_seconds = self._view.node.name, _MAX_LAG_FACTOR * self._view.timeout_seconds
+        if problem := self._find_catch_up_problem():
+            raise UnavailableError(f"{name} is not ready: {problem}")
+        # A restored job appears with its whole history, of which a blob may have only one copy.
+        jobs = self._view.snapshot.jobs
+        unlisted_ids = jobs.keys() - self._listed_job_ids
+        has_new_history = any(jobs[job_id].latest.version for job_id in unlisted_ids)
+        if has_new_history or self._loop.time() > self._complete_at + max_lag_seconds:
+            raise UnavailableError(f"{name} is not ready: it is catching up on its jobs' blobs")
+
+    def _find_catch_up_problem(self) -> str | None:
+        """Return why this node cannot get a retained blob that another coordinator may have."""
+        snapshot = self._view.snapshot
+        for job_id in sorted(self._failures.keys() & snapshot.jobs.keys()):
+            return f"it lacks blobs of job {job_id!r}: {self._failures[job_id].message}"
+        for job_id in sorted(snapshot.unreadable_jobs.keys() - self._listed_job_ids):
+            return (
+                f"it cannot fetch the blobs of job {job_id!r}, whose record cannot be decoded; "
+                "repair or delete that job (docs/jobs.md#blocked-jobs)"
+            )
+        return None
 
     async def find_lagging_job(self) -> str | None:
         """Return the ID of a job whose published blobs are not all known to be here and intact.
@@ -141,10 +180,11 @@ class BlobRecovery:
             and synchronized.salt == job.salt
             and synchronized.latest.version >= job.latest.version
             and {*synchronized.artifact_digests} >= {*job.artifact_digests}
+            and all(map(synchronized.retained.has_model, job.kept_versions))
         )
 
     async def _run_catch_up(self) -> None:
-        """Fetch missing blobs and delete pruned ones. The node is ready after the first pass."""
+        """Fetch missing blobs and delete pruned ones. The node serves after the first pass."""
         view, failures = self._view, self._failures
         while True:
             await view.events.changed.wait()
@@ -153,9 +193,19 @@ class BlobRecovery:
             if self._loop.time() >= self._next_disk_check_at:
                 await self._check_disk()
             job_ids, self._changed_job_ids = self._changed_job_ids, set()
+            started_at, snapshot = self._loop.time(), view.snapshot
+            if view.status.accepts_work:
+                job_ids |= {*snapshot.jobs, *snapshot.unreadable_jobs} - self._listed_job_ids
+                job_ids |= self._failed_repairs.keys() & snapshot.jobs.keys()
             queue = iter(sorted(job_ids | failures.keys()))
             if job_ids or failures:
                 await call_all(self._catch_up_jobs, [queue] * _CONCURRENT_JOB_COUNT)
+            view.status.lacks_blobs = bool(self._find_catch_up_problem())
+            expected_ids = {*snapshot.jobs, *snapshot.unreadable_jobs} & view.snapshot.jobs.keys()
+            if view.status.lacks_blobs:
+                self._complete_at = -math.inf
+            elif expected_ids <= self._listed_job_ids - self._failed_repairs.keys():
+                self._complete_at = started_at
             # An error of this node that is specific to one job must not stop the other jobs.
             is_specific = view.status.is_disk_low or len(failures) < len(view.snapshot.jobs)
             if view.status.accepts_work or not all(
@@ -173,34 +223,51 @@ class BlobRecovery:
                 await self._catch_up_job(job_id)
 
     async def _catch_up_job(self, job_id: str) -> None:
-        started_at, previous = self._loop.time(), self._failures.pop(job_id, None)
+        started_at, previous = self._loop.time(), self._failures.get(job_id)
         try:
             if job := self._view.snapshot.jobs.get(job_id):
                 await self._synchronize_job(job)
+            elif job_id in self._view.snapshot.unreadable_jobs:
+                self._synchronized_jobs.pop(job_id, None)
+                # Nothing names its blobs now, and it gets no new ones.
+                if await asyncio.to_thread(self._store.has_progress, job_id):
+                    self._listed_job_ids.add(job_id)
             else:
                 self._synchronized_jobs.pop(job_id, None)
+                self._failed_repairs.pop(job_id, None)
+                self._listed_job_ids.discard(job_id)
                 await self._remove_deleted_job(job_id)
+            self._failures.pop(job_id, None)
         except Exception as error:
-            is_local = isinstance(error, BlobWriteError) or not isinstance(error, UnavailableError)
+            is_disk_error = isinstance(error, BlobWriteError | BlobReadError)
+            is_local = is_disk_error or not isinstance(error, UnavailableError)
             if previous is None:
                 level = logging.ERROR if is_local else logging.WARNING
                 logger.log(level, "cannot catch up on the blobs of job %s yet: %r", job_id, error)
             since, now = previous.since if previous else started_at, self._loop.time()
             delay_seconds = min(get_retry_seconds(now - since), _MAX_RETRY_SECONDS)
             retry_at = now + max(delay_seconds, now - started_at if is_local else 0)
-            self._failures[job_id] = _Failure(since, retry_at, is_local)
+            self._failures[job_id] = _Failure(since, retry_at, is_local, str(error) or repr(error))
+
+    async def _read_disk_identity(self) -> str:
+        try:
+            return await asyncio.to_thread(self._store.read_identity)
+        except OSError:
+            return ""
+
+    def _request_listing(self, job_id: str) -> None:
+        self._listed_job_ids.discard(job_id)
+        self._complete_at = -math.inf
 
     async def _check_disk(self) -> None:
         """Start again from nothing if the blob store has been emptied or replaced."""
-        try:
-            identity = await asyncio.to_thread(self._store.read_identity)
-        except OSError:
-            identity = ""
-        if identity != self._disk_identity:
+        if (identity := await self._read_disk_identity()) != self._disk_identity:
             if self._view.status.accepts_work:
                 logger.error("the blob directory has been emptied or replaced; catching up again")
             self._disk_identity, self._view.status.accepts_work = identity, False
             self._synchronized_jobs.clear()
+            self._listed_job_ids.clear()
+            self._complete_at = -math.inf
             self._changed_job_ids.update(self._view.snapshot.jobs)
         self._next_disk_check_at = self._loop.time() + _DISK_CHECK_SECONDS
 
@@ -209,11 +276,21 @@ class BlobRecovery:
         if synchronized and synchronized.salt == job.salt:
             progress = self._get_progress(synchronized)
         else:
+            self._listed_job_ids.discard(job.job_id)
             await self._remove_obsolete_blobs(job)
             progress = await asyncio.to_thread(self._read_progress, job)
         await self._update_blobs(job, progress)
         self._synchronized_jobs[job.job_id] = job
         await self._eraser.erase_blobs(job)
+        if repair := self._failed_repairs.get(job.job_id):
+            await self._check_blob(*repair)
+            del self._failed_repairs[job.job_id]
+        if progress.version_count and job.job_id not in self._listed_job_ids:
+            # Serving does not wait for the listing of a long history.
+            if not self._view.status.accepts_work:
+                return
+            await self._update_blobs(job, self._create_empty_progress(job))
+        self._listed_job_ids.add(job.job_id)
 
     async def _update_blobs(self, job: Job, progress: _Progress) -> None:
         """Delete and fetch the blobs that have changed between `progress` and `job`."""
@@ -255,6 +332,9 @@ class BlobRecovery:
             is_current = (progress.salt_digest, progress.disk_identity) == expected
             if is_current and has_valid_checksum(content):
                 return progress
+        return self._create_empty_progress(job)
+
+    def _create_empty_progress(self, job: Job) -> _Progress:
         return _Progress(job.salt_digest, 0, 0, job.retained, self._disk_identity)
 
     def _advance_progress(self, job: Job, previous: _Progress) -> None:
@@ -284,6 +364,9 @@ class BlobRecovery:
                 except Exception as error:
                     # Without the file, the next start only checks more versions.
                     logger.debug("cannot save the progress of job %s: %r", job.job_id, error)
+                    if not progress.version_count:
+                        # The file may have been lost together with the job's directory.
+                        self._request_listing(job.job_id)
 
     async def _remove_obsolete_blobs(self, job: Job) -> None:
         """Those of deleted jobs, and of an interrupted restore under numbers that are skipped."""
@@ -386,6 +469,11 @@ class BlobRecovery:
     async def _scrub_page(self, job: Job, page_index: int) -> None:
         await asyncio.sleep(_SCRUB_SECONDS_PER_PAGE)
         records = await self._read_page(job, page_index)
+        # A scrub takes long, and a restore can meanwhile bring back a model that `job` has pruned.
+        current = self._synchronized_jobs.get(job.job_id)
+        if current is None or current.salt != job.salt:
+            return
+        job = current
         await asyncio.to_thread(self._retain_blobs, job, records)
         for record in records:
             if record.version == ARTIFACT_VERSION:
@@ -413,7 +501,12 @@ class BlobRecovery:
         """Restore the blob unless it is intact. Return the number of bytes read."""
         content = await self._replicator.read_local_blob(blob_id)
         if content is None:
-            await self._restore_blob(blob_id, record)
+            try:
+                await self._restore_blob(blob_id, record)
+            except Exception:
+                self._failed_repairs[blob_id.job_id] = blob_id, record
+                self._request_listing(blob_id.job_id)
+                raise
         return len(content or b"")
 
     async def _restore_blob(self, blob_id: BlobId, record: VersionRecord | None) -> None:
@@ -432,7 +525,10 @@ class BlobRecovery:
         if not await is_retained():
             return
         if self._view.status.is_disk_low:
-            raise BlobWriteError(f"{self._view.node.name} is short of disk")
+            raise BlobWriteError(
+                f"the disk of {self._view.node.name} is full up to min_free_disk_bytes; "
+                "add space, or prune or delete a job"
+            )
         try:
             content = await self._replicator.fetch_blob(blob_id)
         except UnavailableError:
@@ -444,4 +540,13 @@ class BlobRecovery:
                 logger.error("no coordinator has an intact copy of %s", blob_id)
         else:
             if await is_retained():
+                self._note_absence(blob_id, record)
                 await self._replicator.write_local_blob(blob_id, content)
+
+    def _note_absence(self, blob_id: BlobId, record: VersionRecord | None) -> None:
+        """A directory that has lost one blob after its listing may have lost others."""
+        job = self._synchronized_jobs.get(blob_id.job_id)
+        if not (job and record and record.version <= job.latest.version):
+            return
+        if blob_id.digest in job.get_retained_digests(record):
+            self._request_listing(job.job_id)

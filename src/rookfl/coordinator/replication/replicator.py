@@ -16,7 +16,7 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.versions.forecast import estimate_version_sizes
 from rookfl.core.versions.publication import Publication
-from rookfl.node.peers.downloads import GetBlob
+from rookfl.node.peers.downloads import UNREADABLE_REPLY, GetBlob
 from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
 from rookfl.node.peers.lifecycle import PutBlob, RenewBlob
 from rookfl.node.peers.tasks import StoredVersion, StoreVersion
@@ -48,6 +48,10 @@ Confirmations = Mapping[str, asyncio.Task[StoredVersion]]
 
 class BlobWriteError(UnavailableError):
     """The local disk has refused a blob."""
+
+
+class BlobReadError(UnavailableError):
+    """The only coordinators that may have a blob cannot read it."""
 
 
 class BlobReplicator:
@@ -90,6 +94,13 @@ class BlobReplicator:
 
     async def read_local_blob(self, blob_id: BlobId) -> bytes | None:
         return await asyncio.to_thread(self._store.read_blob, blob_id)
+
+    async def read_blob_for_peer(self, blob_id: BlobId) -> bytes:
+        """Return the reply to `GetBlob`."""
+        try:
+            return await asyncio.to_thread(self._store.find_blob, blob_id) or b""
+        except OSError:
+            return UNREADABLE_REPLY
 
     async def has_local_generation(self, job_id: str, generation: int) -> bool:
         return await asyncio.to_thread(self._store.has_generation, job_id, generation)
@@ -134,9 +145,17 @@ class BlobReplicator:
 
     async def is_blob_lost(self, blob_id: BlobId) -> bool:
         """Return whether every coordinator confirms that it has no intact copy."""
-        for url in self._coordinator_urls.values():
-            if await self._transport.call(url, GetBlob(blob_id)):
+        unreadable_names = []
+        for name, url in self._coordinator_urls.items():
+            if (reply := await self._transport.call(url, GetBlob(blob_id))) == UNREADABLE_REPLY:
+                unreadable_names.append(name)
+            elif reply:
                 return False
+        if unreadable_names:
+            raise BlobReadError(
+                f"{', '.join(unreadable_names)} cannot read {blob_id}, and no other coordinator "
+                "has it; repair the file that the log there names, or delete it to accept the loss"
+            )
         return True
 
     def are_all_ready(self) -> bool:

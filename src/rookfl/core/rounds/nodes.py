@@ -96,6 +96,7 @@ class Heartbeat(Struct, frozen=True, omit_defaults=True):
     # Of a coordinator. See `LocalStatus`.
     is_compiling: bool = False
     has_resigned: bool = False
+    lacks_blobs: bool = False
     # An aggregator's `[artifact_store]`, and its last failure unless a probe has succeeded since.
     artifact_store_url: str | None = None
     artifact_store_problem: str | None = None

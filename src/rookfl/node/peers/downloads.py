@@ -5,6 +5,9 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import ReleasedModel
 from rookfl.node.peers import PeerRequest, TransferRequest
 
+# The reply to `GetBlob` after a read error. It has no blob's digest, and does not confirm a loss.
+UNREADABLE_REPLY = b"unreadable"
+
 
 class GetBlob(PeerRequest, frozen=True):
     """To a coordinator, or to an aggregator for a model. Without a copy, the reply is empty."""

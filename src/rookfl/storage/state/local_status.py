@@ -26,6 +26,8 @@ class LocalStatus:
     is_voting: Callable[[], bool] = lambda: True
     # True until a coordinator has the Numba kernels that a publication needs.
     is_compiling: bool = False
+    # True while a coordinator fails to get blobs of a job. It still serves the other jobs.
+    lacks_blobs: bool = False
     available_disk_bytes: int | None = None
     jobs_with_candidates: list[str] = field(default_factory=list)
     job_failures: dict[str, str] = field(default_factory=dict)
@@ -90,5 +92,6 @@ class LocalStatus:
             is_saturated=self.is_saturated,
             return_times=self.return_times,
             is_compiling=self.is_compiling,
+            lacks_blobs=self.lacks_blobs,
             has_resigned=self.resigned_at > -math.inf or self.awaits_upgrade,
         )

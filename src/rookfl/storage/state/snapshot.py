@@ -82,6 +82,11 @@ class Snapshot:
             and not self.is_outdated(node)
         }
 
+    def get_ready_nodes_with_history(self) -> dict[str, Node]:
+        """Return those that operators see as ready, and take as a sign to replace another node."""
+        nodes = self.get_ready_nodes().items()
+        return {key: node for key, node in nodes if not self.heartbeats[node.name].lacks_blobs}
+
     def get_store_aggregators(self) -> dict[str, list[Node]]:
         """Return the aggregators by their `[artifact_store]`, those without a problem first.
 

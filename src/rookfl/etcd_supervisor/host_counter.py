@@ -1,0 +1,40 @@
+"""A copy of the member's counter in the host's memory (journal/etcd-member-proofs.md).
+
+It outlives the process, and the reversal of a volume does not change it. All methods block.
+"""
+
+import contextlib
+import os
+from pathlib import Path
+
+from rookfl.tensors import compute_digest
+
+_MEMORY_DIRECTORY = Path("/dev/shm")
+_COUNTER_SIZE = 8
+
+
+class HostCounter:
+    def __init__(self, node_name: str, data_directory: Path) -> None:
+        key = compute_digest(os.fsencode(data_directory.resolve() / node_name))
+        self.path = _MEMORY_DIRECTORY / f"rookfl-counter-{key[:32]}"
+
+    def read_value(self) -> int | None:
+        """Return None if this host has no counter, as after a reboot or in a new container."""
+        with contextlib.suppress(OSError), open(self.path, "rb", opener=_open_own_file) as file:
+            if len(content := file.read()) == _COUNTER_SIZE:
+                return int.from_bytes(content)
+        return None
+
+    def write_value(self, counter: int) -> None:
+        """One write without truncation, so that a crash leaves the previous value or `counter`."""
+        with open(_open_own_file(self.path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.write(counter.to_bytes(_COUNTER_SIZE))
+
+
+def _open_own_file(path: str | Path, flags: int) -> int:
+    """Every user can create files in the directory."""
+    descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
+    if os.fstat(descriptor).st_uid != os.geteuid():
+        os.close(descriptor)
+        raise PermissionError(f"{path} belongs to another user")
+    return descriptor

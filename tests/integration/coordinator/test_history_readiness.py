@@ -1,0 +1,140 @@
+"""A coordinator passes the readiness probe only with every blob that the others have."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, create_config, send_request
+from testkit.waiting import poll_until, wait_until
+from tests.integration.coordinator.blobs import (
+    get_job_directory,
+    list_intact_blobs,
+    publish_versions,
+    wait_for_blobs,
+)
+from tests.integration.coordinator.test_coordinator_disks import DISABLED_SCRUB
+from tests.integration.coordinator.test_unreadable_jobs import damage_job_record
+
+SLOW_SMALL_DISK = """
+import pathlib, time
+from rookfl.storage.blobs import BlobStore
+from rookfl.system.disk_space import DiskSpace
+
+def measure_bytes(self, measure=DiskSpace.measure_available_bytes):
+    return -1 if pathlib.Path(__file__).with_name("full").exists() else measure(self)
+
+def write_blob(self, *arguments, write=BlobStore.write_blob):
+    time.sleep(0.5)
+    write(self, *arguments)
+
+DiskSpace.measure_available_bytes, BlobStore.write_blob = measure_bytes, write_blob
+"""
+
+
+class ReplacedCoordinator:
+    """The first coordinator of a cluster with two jobs, of which `job` has three versions."""
+
+    def __init__(self, job, other_job, code_directory):
+        self.job, self.other_job, self.cluster = job, other_job, job.cluster
+        self.name = self.cluster.coordinator_names[0]
+        self.directory = get_job_directory(job, self.name)
+        self.expected_blobs = list_intact_blobs(self.directory)
+        self.code_directory = code_directory
+
+    async def stop_node(self, should_empty=True):
+        await asyncio.to_thread(self.cluster.stop_node, self.name)
+        if should_empty:
+            shutil.rmtree(self.directory.parent)
+
+    def start_node(self, code=""):
+        (self.code_directory / "sitecustomize.py").write_text(DISABLED_SCRUB + code)
+        self.cluster.command_prefixes[self.name] = ["env", f"PYTHONPATH={self.code_directory}"]
+        self.cluster.start_node(self.name)
+
+    async def assert_serves_without_readiness(self, cause):
+        await poll_until(
+            lambda: asyncio.to_thread(self.cluster.find_readiness_problem, self.name),
+            lambda problem: problem is None or cause in problem,
+        )
+        url = f"{self.cluster.read_url(self.name)}/v1/jobs/{self.other_job.job_id}"
+        request = self.job.transport, "GET", url, self.cluster.operator_token
+        assert (await send_request(*request)).status == 200
+        arguments = self.name, "--timeout", 2, "--cluster", self.cluster.directory
+        assert cause in await run_rookfl("node", "wait", *arguments, expected_code=1)
+        await poll_until(
+            self.job.operator.get_cluster,
+            lambda status: not any(n.is_ready for n in status.nodes if n.name == self.name),
+        )
+
+    async def assert_complete_once_ready(self):
+        await asyncio.to_thread(self.cluster.wait_until_ready, [self.name])
+        assert list_intact_blobs(self.directory) == self.expected_blobs
+
+
+@pytest.fixture
+async def coordinator(create_cluster, transport, tmp_path):
+    cluster = create_cluster(aggregator_count=2)
+    job, other_job = Job(cluster, transport), Job(cluster, transport)
+    for item in job, other_job:
+        await item.create(create_config(1, 1))
+    await wait_for_blobs(job, [record.digests for record in await publish_versions(job, 2)])
+    (tmp_path / "code").mkdir()
+    return ReplacedCoordinator(job, other_job, tmp_path / "code")
+
+
+async def test_disk_that_was_full_is_ready_only_with_the_history(coordinator):
+    await coordinator.stop_node()
+    (marker := coordinator.code_directory / "full").touch()
+    coordinator.start_node(SLOW_SMALL_DISK)
+    await coordinator.assert_serves_without_readiness("min_free_disk_bytes")
+    marker.unlink()
+    await coordinator.assert_complete_once_ready()
+
+
+async def test_unwritable_job_directory_prevents_readiness(coordinator):
+    await coordinator.stop_node()
+    coordinator.directory.parent.mkdir()
+    coordinator.directory.touch()
+    coordinator.start_node()
+    await coordinator.assert_serves_without_readiness(f"blobs of job {coordinator.job.job_id!r}")
+    coordinator.directory.unlink()
+    await coordinator.assert_complete_once_ready()
+
+
+async def test_read_error_of_the_peers_is_no_loss(coordinator, tmp_path):
+    digest = (await coordinator.job.operator.get_version(coordinator.job.job_id, 1)).model_digest
+    names = coordinator.cluster.coordinator_names[1:]
+    paths = [get_job_directory(coordinator.job, name) / "1" / digest for name in names]
+    await coordinator.stop_node()
+    shutil.copy(paths[0], tmp_path / "model")
+    for path in paths:
+        # Opening it fails with ELOOP, also for root.
+        path.unlink()
+        path.symlink_to(path)
+    coordinator.start_node()
+    await coordinator.assert_serves_without_readiness("cannot read")
+    (tmp_path / "model").replace(paths[0])
+    await coordinator.assert_complete_once_ready()
+
+
+async def test_progress_file_does_not_prove_readiness(coordinator):
+    await coordinator.stop_node(should_empty=False)
+    coordinator.start_node()
+    path = coordinator.directory / "progress"
+    await wait_until(lambda: path.exists() and '"version_count":3' in path.read_text())
+    await coordinator.stop_node(should_empty=False)
+    shutil.rmtree(coordinator.directory / "1")
+    coordinator.start_node()
+    await coordinator.assert_complete_once_ready()
+
+
+async def test_undecodable_job_prevents_only_the_readiness_of_an_empty_disk(coordinator):
+    async with damage_job_record(coordinator.job):
+        await coordinator.stop_node()
+        coordinator.start_node()
+        await coordinator.assert_serves_without_readiness("cannot be decoded")
+        names = coordinator.cluster.coordinator_names[1:]
+        await asyncio.to_thread(coordinator.cluster.wait_until_ready, names)
+    await coordinator.assert_complete_once_ready()
