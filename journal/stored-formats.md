@@ -210,3 +210,19 @@ and full work in its first 15 rounds, which were short. It is no weaker per roun
 | Format 6 | 13.06, 12.62 | 14.73, 14.48 | 15.4, 15.2 | About 65 in both |
 
 So its times are not comparable with earlier ones.
+
+## Format 7
+
+A rolling upgrade starts only from format 6. The code for nodes of format 5 is deleted: their change log, three forms of peer requests, and the refusal of settings that they could not store.
+Their jobs are converted when they are read, like those of formats 1 to 4. Format 7 has the settings and defaults of format 6, so that conversion changes only the number.
+
+One thing was new. Format 5 had a single leader, so handing it to an old coordinator kept every job training. In format 6 the old leader spreads busy jobs over all ready coordinators,
+and an upgraded one opens no round of theirs.
+
+| Option | Result |
+|---|---|
+| An upgraded coordinator runs rounds of format 6 | Every changed rule stays in live code, which [one live format](#one-live-format) ended. |
+| It hands each job to an old coordinator | The old leader sees an idle coordinator, and moves the job back. |
+| **It reports `has_resigned` while an old coordinator can lead** | Chosen. 0.6.0 already gives such a coordinator no job. |
+
+`initial_format_version` stays unset for a job of format 6. Setting it would have turned on the inference of tied weights, which only jobs of formats 2 to 5 may have.

@@ -14,7 +14,7 @@ from rookfl.protocol.device import ServedRelease
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.objects import ObjectStore
 
-FIXTURE_FORMATS = (1, 2, 3, 4, 5)
+FIXTURE_FORMATS = (1, 2, 3, 4, 5, 6)
 _ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "tests" / "fixtures"
 
 
