@@ -14,4 +14,4 @@ A rollback blocks such a fleet even with an equal list, if its norms or averaged
 **Limit.** No fleet trains a model twice any more ([secure-rules](../secure-rules.md)). One that has too few other devices is `blocked`, and its status says why.
 [Limits of a secure job](../../docs/security.md#limits-of-a-secure-job) states that.
 
-The tests are `test_fleet_of_one_quorum_is_blocked_with_its_cause_after_a_lost_sum` and `test_job_is_blocked_only_after_a_larger_cohort_was_tried`.
+`test_fleet_of_one_quorum_continues_after_a_lost_sum` shows it as an expected failure. The status is checked by `test_fleet_of_one_quorum_is_blocked_with_its_cause_after_a_lost_sum` and `test_job_is_blocked_only_after_a_larger_cohort_was_tried`.

@@ -78,3 +78,4 @@ No released client now trains in vain after a rollback, unless the earlier sum i
 
 The tests are `test_device_of_an_earlier_sum_does_not_train`, `test_device_of_an_earlier_sum_displaces_no_other` and `test_summed_candidates.py`.
 `test_equal_list_cannot_isolate_the_device_whose_data_changed` also covers an app that ignores the field and the setting.
+`test_device_of_the_sum_of_another_job_does_not_train` is the expected failure: the search misses the sums of other jobs.

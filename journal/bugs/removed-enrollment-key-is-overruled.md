@@ -1,6 +1,6 @@
 # A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 
-Status: limit
+Status: open
 
 These cases remain of [a fix](enrollment-key-removal-abandons-round.md). While aggregators still have the key, its device gets a receipt. Another holder's restart then abandons the round.
 Removing the key from the aggregators first, a round earlier, avoids both.
@@ -15,4 +15,6 @@ Waiting longer for every reply lets one slow holder delay all uploads. Waiting o
 
 It takes two faults: the wrong order, and a holder that is late or has lost its database. [Rotation](../../docs/key-holders.md#rotation) states the order and the bound.
 
-**Test.** `test_removed_enrollment_key_is_overruled_only_after_a_second_fault` in `tests/integration/key_holder/test_key_holders.py`.
+It was once called a limit, with a passing test of the overruling. The options for case 2 were only reasoned about, so it is open again.
+
+**Test.** Both cases are expected failures of `test_removed_enrollment_key_is_refused` in `tests/integration/key_holder/test_key_holders.py`.

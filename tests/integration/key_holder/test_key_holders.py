@@ -1,6 +1,7 @@
 """Real key holders, called as aggregators and coordinators call them."""
 
 import asyncio
+import contextlib
 import secrets
 import shutil
 import signal
@@ -21,6 +22,7 @@ from rookfl.node.key_holders.client import AttemptLostError, open_key_holder_cli
 from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from testkit.key_holders import HolderCluster, create_device_report
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.key_holder import holder_harness
 from tests.integration.key_holder.holder_harness import POLICY, Harness
@@ -195,10 +197,15 @@ async def test_holder_that_removed_an_enrollment_key_is_not_overruled(
     await holders.check_unmasking(descriptor, reports)
 
 
-@pytest.mark.parametrize("case", ["consecutive_reports", "unrecorded_key", "late_reply"])
-async def test_removed_enrollment_key_is_overruled_only_after_a_second_fault(
-    rotating_holders, tmp_path, monkeypatch, case
-):
+@pytest.mark.parametrize(
+    "case",
+    [
+        "consecutive_reports",
+        pytest.param("unrecorded_key", marks=mark_known_bug("removed-enrollment-key-is-overruled")),
+        pytest.param("late_reply", marks=mark_known_bug("removed-enrollment-key-is-overruled")),
+    ],
+)
+async def test_removed_enrollment_key_is_refused(rotating_holders, tmp_path, monkeypatch, case):
     holders, key = rotating_holders, (tmp_path / "leaked.key").read_text()
     await holders.restart_holders(0, erase_disk=case == "unrecorded_key")
     descriptor = await holders.open_attempt()
@@ -212,15 +219,13 @@ async def test_removed_enrollment_key_is_overruled_only_after_a_second_fault(
         monkeypatch.setattr(holders.client.connections[0], "send_request", send_delayed_request)
     else:
         monkeypatch.setattr(client_module, "_FOURTH_REGISTRATION_SECONDS", WAIT_TIMEOUT_SECONDS)
-    reports = [create_device_report(descriptor, key, f"leaked-{index}") for index in range(20)]
-    if case == "consecutive_reports":
-        for report in reports:
-            with pytest.raises(RefusalError, match="key holder 0 refused"):
-                await holders.register_reports(descriptor, [report])
-        return
-    # The other three holders still unmask the round, so only a further failure would abandon it.
-    await holders.register_reports(descriptor, reports)
-    await holders.check_unmasking(descriptor, reports)
+    for index in range(20):
+        report = create_device_report(descriptor, key, f"leaked-{index}")
+        with (
+            contextlib.nullcontext() if case == "consecutive_reports" else expect_bug(),
+            pytest.raises(RefusalError, match="key holder 0 refused"),
+        ):
+            await holders.register_reports(descriptor, [report])
 
 
 async def test_invalid_token_is_not_blamed_on_a_missing_enrollment_key(holders, tmp_path):

@@ -12,6 +12,7 @@ from rookfl.protocol.errors import ProtocolError
 from rookfl.tensors import encode_tensors
 from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, list_update_ids
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.secure_jobs import (
     MODEL,
     SIZE,
@@ -118,6 +119,28 @@ async def test_fleet_of_one_quorum_is_blocked_with_its_cause_after_a_lost_sum(jo
     receipts = await job.report_updates(*create_updates(3))
     await job.wait_for_values(1)
     assert await job.get_update_ids(1) == list_update_ids(receipts)
+
+
+@mark_known_bug("fleet-near-quorum-cannot-retrain-model")
+async def test_fleet_of_one_quorum_continues_after_a_lost_sum(job):
+    await job.create(create_secure_config(3, 3, max_cohort_size=3), MODEL)
+    await lose_sum(job)
+    _, ended = await run_round(job)
+    with expect_bug():
+        assert ended.abandon_reason is None
+
+
+@mark_known_bug("listed-device-trains-before-its-refusal")
+async def test_device_of_the_sum_of_another_job_does_not_train(job, cluster, transport):
+    other_job = Job(cluster, transport)
+    for item in (job, other_job):
+        await item.create(create_secure_config(3, 3, max_cohort_size=3), MODEL)
+        item.devices = [Device(item, f"{job.job_id}-shared-{index}") for index in range(3)]
+    await publish_round(other_job, 1)
+    results, ended = await run_round(job)
+    assert ended.update_count == 0
+    with expect_bug():
+        assert {result.outcome for result in results} == {Outcome.DECLINED}
 
 
 async def test_job_is_blocked_only_after_a_larger_cohort_was_tried(job):
