@@ -65,9 +65,8 @@ exactly the old apps that cannot load it. So an undeclared value passes only if 
 names. This is a limit: such an app still gets a model with those shapes that its job does not target.
 
 For a device outside the targeting, an error would leave it with a withdrawn model, and "no model" under the current number would
-make it ignore that number after its app is updated. It gets the last release that targets it, under that release's number, or
-under the current one if it has seen a higher number. Only in the second case can an app update find another model under a number
-that the device has seen.
+make it ignore that number after its app is updated. It gets the last release that targets it. 0.6.0 gave it the current number if it had
+seen a higher one, which [named two models](bugs/same-number-has-two-models.md).
 
 The SDK sends a dry run before it starts a gate's comparison, so that a refusal costs no evaluation round.
 
@@ -76,7 +75,7 @@ A tester found that [the rest of the system ignored these earlier releases](bugs
 ## Withdrawals
 
 A withdrawal reads no model. Version records only show that a restore lacks a model, or check a release from before format 6, and
-those reads share a timeout. A test found one more way to fail: a fallback in a job with an unreadable record counted as a new
+a timeout of the second kind [fails the command](bugs/etcd-stall-withdraws-stored-releases.md). A test found one more way to fail: a fallback in a job with an unreadable record counted as a new
 dependency, and was refused. It is pinned already, so it no longer does.
 
 ## Tests that changed

@@ -25,6 +25,43 @@ Training routes end with their job, but a finished German job must keep serving.
 otherwise creating a job for `en-GB`, or an experiment's arm, would take the model from its phones. A stored release of format 5, and a read that declares nothing, are not routed,
 so an upgrade changes nothing for installed apps. While a routed job's record is unreadable, its devices get a retryable error and not the entry job's model.
 
+## A release stores its route
+
+0.6.0 read the route from the job's present `[targeting]`, and ordered two jobs by their releases' wall clock. Testers found six ways in which a phone
+changed its model without a release command, or kept it after one. All came from deriving a fact that the release command knew.
+
+| Option | Verdict |
+|---|---|
+| Refuse a change of targeting once a job has a release | An experiment and a successor both need to narrow the job. Not built. |
+| One release table in the entry job | Every language's release would write one record, which routes already overflow. Not built. |
+| Store `route` and `rank` in the release | Chosen. A read uses nothing else of a job but its salt. |
+
+A phone takes each job's newest release that targets it and whose route matches, and then the most specific and latest of those. I first ranked all releases of all jobs
+together, on paper. A job's release for `en-GB` would then outlive its own later one for `en`.
+
+A job's history can now have several audiences, so two things followed. A `remaining` release can be withdrawn, and a 17th release is refused
+if devices get all 16. Before, the oldest audience silently lost its model.
+
+**Numbers.** The rule that served an earlier release under the newest number is deleted. The modulus already gave every release its own rising number.
+Apps need no update, since every client sends `highest_release`. One that omits it cannot follow a return to an earlier release, because no stateless reply could tell it.
+
+**The upgrade** stores what 0.6.0 derived, so it changes no phone's model, and until then a read derives the same. A node of 0.6.0 that rewrites a release
+drops the new fields, and they are derived again. Only `replaced_job_ids` cannot be, so such a release waits for the last node. Recovering a narrowed route from the release's own
+`targeting` was rejected: it lacks the arm, and the upgrade would move phones.
+
+**Arms.** A stopped arm kept its phones for good. Letting `job stop` end its release would break the invariant, and letting every later release of the entry job win would end
+a running experiment. So the entry job's release names the arms that were finished when it was created. One rank as a threshold was not enough for a stopped arm beside an older running one.
+
+| A withdrawal, when another job serves the same files | Verdict |
+|---|---|
+| Withdraw them there too | 24 languages can start from one model, and it can be bad for one. |
+| Let reads skip files that any job has withdrawn | The model would return once that entry leaves the history. |
+| Refuse in both jobs | Neither could ever withdraw. |
+| Refuse if the other release has priority for the same conditions | Chosen. |
+
+**The check.** `testkit/release_machine.py` runs random commands against a reference of 20 lines, with the documented app as the phone. CI runs 6 seeds on the virtual clock,
+and one on each of the stored clusters of d4def0b and deead80c. 120 seeds of 100 steps agreed.
+
 ## Three wrong answers of the first design
 
 | Reproduction | Fix | Rejected |

@@ -15,7 +15,7 @@ earlier release, but only the device's read knew that. Everything else took that
 
 **Rejected.** Excluding every stored release needs no reads, but the first vocabulary extension after an upgrade would have left all older apps without a model.
 
-**Limit.** The targeting that a stored release had is unknown, so it gets that of the time of the check.
+**Limit.** The targeting that a stored release had is unknown, so one with other shapes gets that of the time of the check. [Any other stays for all apps](upgraded-withdrawal-discards-previous-release.md).
 
 **Tests.** `test_untargeted_device_keeps_no_stored_release_with_weaker_privacy` and `test_stored_extended_model_reaches_only_the_apps_that_its_job_targets`
 in `tests/integration/coordinator/releases/test_release_rules.py`, `test_gate_compares_with_the_release_that_untargeted_devices_have_kept` in `test_release_gate.py`, and

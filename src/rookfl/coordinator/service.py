@@ -85,6 +85,7 @@ class Coordinator:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._recovery.run())
+            task_group.create_task(self.releases.signer.run())
             task_group.create_task(JobMaintenance(self.view, self.replicator).run())
             task_group.create_task(self._run_elections())
             task_group.create_task(self._terms.run())

@@ -8,6 +8,7 @@ import signal
 import numpy as np
 import tomli_w
 
+from rookfl.client import AsyncDeviceClient
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import FORMAT_VERSION
 from testkit.jobs import Device, Job, encode_values, list_update_ids
@@ -67,9 +68,17 @@ async def wait_for_versions(job, version_count):
 
 
 async def check_served_release(job, expected):
-    reply = await Device(job, "reader").client.get_release()
-    assert (reply.release, reply.signature) == (expected.release, expected.signature)
-    assert reply.model.digest == expected.model.digest
+    assert await read_releases(job) == expected
+
+
+async def read_releases(job):
+    """Return what an English and a German device get from each aggregator."""
+    replies = set()
+    for url, locale in itertools.product(job.cluster.device_urls, ["en", "de"]):
+        arguments = [url], job.job_id, Device(job, "reader").token, job.transport
+        reply = await AsyncDeviceClient(*arguments, locale=locale).get_release()
+        replies.add((locale, reply.job_id, reply.release, reply.signature, reply.model.digest))
+    return replies
 
 
 async def wait_until_blocked(job, text):
@@ -89,6 +98,10 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
     with cluster:
         job = await create_released_job(prefix, cluster, transport, SETTINGS)
         slow_job = await create_released_job(prefix, cluster, transport, OPEN_ROUND_SETTINGS)
+        route = {"targeting": {"entry_job": job.job_id, "locales": ["de"]}}
+        german_id = (await create_released_job(prefix, cluster, transport, route)).job_id
+        arguments = "release", "create", german_id, "--version=0", "--skip-gate"
+        await run_release(prefix, cluster.directory, *arguments)
         slow_job.devices = [Device(slow_job, f"device-{index}") for index in range(8)]
         pending_devices, receipts, records = list(await slow_job.open_round()), [], []
 
@@ -99,8 +112,10 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
             await wait_for_versions(job, 2)
             arguments = "release", "create", job.job_id, "--version=1", "--skip-gate"
             await run_release(prefix, cluster.directory, *arguments)
-            served_release = await Device(job, "reader").client.get_release()
-            assert served_release.model.version == 1
+            served_release = await read_releases(job)
+            digest = (await job.operator.get_version(job.job_id, 1)).model_digest
+            assert {item[:2] for item in served_release} == {("en", job.job_id), ("de", german_id)}
+            assert {item[-1] for item in served_release if item[0] == "en"} == {digest}
             leader = (await job.operator.get_cluster()).leader
             follower, last_coordinator = set(cluster.coordinator_names) - {leader}
             *aggregators, last_aggregator = cluster.aggregator_names
@@ -121,6 +136,8 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
                 await check_served_release(job, served_release)
             assert (await job.operator.get_cluster()).leader == last_coordinator
 
+            for name in cluster.selector_names:
+                await upgrade_node(cluster, name)
             await upload_update()
             await upgrade_node(cluster, last_coordinator)
             status = await wait_until_blocked(job, f"waiting for the upgrade of {last_aggregator};")
@@ -135,6 +152,7 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
             latest_version = await wait_for_versions(job, 3)
             await wait_for_versions(job, 1)
 
+        await job.operator.update_config(german_id, {"targeting": {"locales": ["fr"]}})
         await check_served_release(job, served_release)
         await slow_job.wait_for_values(1)
         assert await slow_job.get_update_ids(1) == list_update_ids(receipts)

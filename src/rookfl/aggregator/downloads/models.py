@@ -7,6 +7,7 @@ from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.aggregator.downloads.scored_models import ScoredModelCache
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.releases import ModelFile, list_pinned_files
+from rookfl.core.rounds.dependencies import list_copied_routes
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.release_routes import is_routed, route_release
 from rookfl.core.settings.targeting import DeviceProfile
@@ -41,8 +42,8 @@ class ModelService:
         absent_ids = {*(entry.releasing_route_ids or ())}.difference(snapshot.jobs)
         reasons = {**dict.fromkeys(absent_ids, "it is not restored"), **snapshot.unreadable_jobs}
         for blocked_id, reason in reasons.items():
-            targeting = (entry.routes or {}).get(blocked_id)
-            if targeting and is_routed(targeting, device_id, profile):
+            routes = list_copied_routes(entry, blocked_id)
+            if any(is_routed(route, device_id, profile) for route in routes):
                 raise UnavailableError(f"job {blocked_id!r} is blocked: {reason}")
         jobs = snapshot.jobs.values()
         job_id, release, number = route_release(entry, jobs, device_id, highest_release, profile)

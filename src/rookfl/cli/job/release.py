@@ -129,10 +129,12 @@ async def extend_rollout(
 async def withdraw_release(
     client: "OperatorClient",
     job_id: NamedJobArgument,
-    release: ReleaseOption,
+    release: Annotated[
+        int, typer.Option(min=1, help="The number of the job's last release, or a remaining one.")
+    ],
     as_json: JsonOption = False,
 ) -> None:
-    """Serve the previous model again, under a new release number."""
+    """Return a release's devices to the previous model."""
     _print_served_releases(await client.withdraw_release(job_id, release), as_json)
 
 
@@ -157,12 +159,13 @@ async def list_releases(
             "skipped" if item.is_gate_skipped else item.evaluation_id,
             describe_operators(item),
             ", ".join(item.artifacts or ()) or None,
+            describe_targeting(item.route) if item.route else None,
             describe_targeting(item.targeting) if item.targeting else None,
         )
         for item in history
     ]
     titles = ["RELEASE", "STATE", "ROLLOUT", "JOB", "VERSION", "TIME", "GATE", "OPERATOR"]
-    print_table([*titles, "ARTIFACTS", "FOR"], rows)
+    print_table([*titles, "ARTIFACTS", "ROUTE", "FOR"], rows)
 
 
 def _read_artifacts(options: list[str]) -> dict[str, bytes]:

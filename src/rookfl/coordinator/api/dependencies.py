@@ -70,7 +70,7 @@ async def prepare_job_write(
     for dependency in added:
         if dependency.job_id in later_job_ids:
             continue
-        if dependency.kind != "entry_job":
+        if dependency.version is not None:
             _check_model(initial_snapshot.jobs, snapshot.jobs, job, dependency)
         elif not is_restore:
             # An entry job that serves this job's version is restored after it.

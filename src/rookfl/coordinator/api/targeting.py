@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import structs
 
-from rookfl.core.rounds.dependencies import Dependency, list_dependencies
+from rookfl.core.rounds.dependencies import list_entry_ids
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.targeting import TargetingConfig, describe_targeting, find_conflict
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -21,7 +21,7 @@ def check_routed_privacy(jobs: Mapping[str, Job], job: Job) -> None:
     for other in jobs.values():
         for entry, routed in ((job, other), (other, job)):
             missing = list_protections(entry) - list_protections(routed)
-            if missing and Dependency("entry_job", entry.job_id) in list_dependencies(routed):
+            if missing and entry.job_id in list_entry_ids(routed):
                 raise RefusalError(
                     ErrorCode.INVALID_CONFIG,
                     f"targeting.entry_job {entry.job_id!r} has [{min(missing)}], so job "

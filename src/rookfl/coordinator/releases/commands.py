@@ -2,13 +2,12 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
 from msgspec import UNSET, structs
 
-from rookfl.auth.signing_keys import read_signing_key
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
 from rookfl.coordinator.evaluations.models import check_model_exists, read_usable_version
@@ -19,11 +18,7 @@ from rookfl.coordinator.releases.artifacts import (
     store_quantized_copy,
     wait_for_stores,
 )
-from rookfl.coordinator.releases.fallbacks import (
-    READ_TIMEOUT_SECONDS,
-    complete_stored_releases,
-    select_fallback,
-)
+from rookfl.coordinator.releases.fallbacks import READ_TIMEOUT_SECONDS, FallbackChecker
 from rookfl.coordinator.releases.gate import (
     SEARCHED_EVALUATION_COUNT,
     check_gate,
@@ -35,8 +30,10 @@ from rookfl.coordinator.releases.provenance import (
     find_targeting_conflict,
     read_provenance,
 )
+from rookfl.coordinator.releases.signing import ReleaseSigner, sign_releases
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.coordinator.rolling_upgrade import check_upgraded, find_upgrade_wait
+from rookfl.coordinator.rolling_upgrade import find_upgrade_wait
+from rookfl.core.legacy.stored_releases import get_ranked_releases
 from rookfl.core.records import releases
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import (
@@ -47,15 +44,19 @@ from rookfl.core.records.releases import (
     ReleasedModel,
     ReleaseError,
 )
-from rookfl.core.rounds.dependencies import is_release_flagged
+from rookfl.core.rounds.dependencies import is_release_flagged, list_entry_ids
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.settings.targeting import TargetingConfig, get_conditions
+from rookfl.core.rounds.release_routes import (
+    assign_route,
+    find_withdrawal_conflict,
+    list_replaced_releases,
+)
+from rookfl.core.settings.targeting import get_conditions
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, UnavailableError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
 from rookfl.storage.state.view import ClusterView
-from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import compute_digest, get_metadata
 from rookfl.tensors.control_variates import remove_controls
 from rookfl.tensors.vocabulary import VOCABULARY_KEY
@@ -74,7 +75,7 @@ class ReleaseCommands:
         commands: JobCommands,
         key_file: Path | None,
     ) -> None:
-        self._key_file = key_file
+        self.signer = ReleaseSigner(view, key_file)
         self._view = view
         self._transport = transport
         self._replicator = replicator
@@ -99,7 +100,8 @@ class ReleaseCommands:
         draft, record = await self._draft_release(job, source, request)
         expires_at = asyncio.get_running_loop().time() + UPLOAD_LIFETIME_SECONDS / 2
         draft = await self._add_artifacts(job, source, record, draft, request)
-        draft = await asyncio.to_thread(self._sign_release, job_id, draft)
+        signing_key = await self.signer.read_key()
+        [draft] = sign_releases(signing_key, job_id, (draft,))
         evaluation, recent, exempt_digests = None, [], set[str]()
         if not request.skip_gate:
             exempt_digests = await find_exempt_digests(self._replicator, self._view.snapshot, job)
@@ -110,10 +112,10 @@ class ReleaseCommands:
                 recent_ids = get_retained_ids(job)[::-1][:SEARCHED_EVALUATION_COUNT]
                 recent = await read_evaluations(self._view.store, job, recent_ids)
         # Devices outside the new release's targeting keep an earlier release.
-        completed = job.releases
+        completed = get_ranked_releases(job)
         if get_conditions(source.targeting):
-            versions, jobs = self._replicator.versions, self._view.snapshot.jobs
-            completed = await complete_stored_releases(versions, jobs, job)
+            checker = FallbackChecker(self._replicator.versions, self._view.snapshot, job)
+            completed = await checker.complete_stored_releases()
 
         def change(current: Job) -> History:
             snapshot = self._view.snapshot
@@ -124,24 +126,21 @@ class ReleaseCommands:
             check_model_exists(current_source, record)
             if asyncio.get_running_loop().time() > expires_at:
                 raise UnavailableError("the release's artifacts may have expired meanwhile")
-            release = structs.replace(
-                draft,
-                unix_time=self._view.get_unix_time(),
-                targeting=self._get_release_targeting(current, current_source) or UNSET,
-            )
+            if (current.releases, current_source.targeting) != (job.releases, source.targeting):
+                raise UnavailableError(f"job {job_id!r} or its source changed meanwhile")
+            release = self._address_release(current, current_source, draft)
             if evaluation:
                 current_baselines = list_baselines(snapshot.jobs, current, exempt_digests)
                 check_gate(current, release, current_baselines, evaluation, recent)
             elif request.skip_gate:
                 self._check_flag(release, "release it through a gate, or release another version")
-            history = releases.add_release(current.releases, release)
-            return tuple(
-                completed[job.releases.index(item)] if item in job.releases else item
-                for item in history
-            )
+            replaces_others = bool(list_replaced_releases(snapshot.jobs, current))
+            history = releases.add_release(completed, release, replaces_others=replaces_others)
+            return sign_releases(signing_key, job_id, history)
 
         if request.is_dry_run:
-            _apply_change(change, await self._view.get_job(job_id))
+            with _refuse_release_errors():
+                change(await self._view.get_job(job_id))
             return {"gate_baselines": baselines}
         await wait_for_stores(self._view.snapshot, self._transport, job_id, draft)
         description = f"released version {record.version} of job {source.job_id}"
@@ -164,22 +163,33 @@ class ReleaseCommands:
     async def withdraw_release(
         self, job_id: str, key: str, request: Withdrawal, operator: str
     ) -> None:
-        job = await self._view.read_job(job_id)
+        job, command = await self._view.read_job(job_id), identify_command(key, "withdraw", request)
+        if await self._commands.is_applied(job, command):
+            return
         deadline = asyncio.get_running_loop().time() + READ_TIMEOUT_SECONDS
         has_model = partial(self._has_model, deadline=deadline)
-        versions, jobs = self._replicator.versions, self._view.snapshot.jobs
-        completed = await complete_stored_releases(versions, jobs, job)
-        fallback = await select_fallback(jobs, completed, has_model)
+        checker = FallbackChecker(self._replicator.versions, self._view.snapshot, job)
+        before, unix_time = get_ranked_releases(job), self._view.get_unix_time()
+        with _refuse_release_errors():
+            withdrawn = releases.get_withdrawable_release(before, request.release)
+            history = await checker.withdraw_release(before, request.release, unix_time, has_model)
+        # An unreadable key must not delay a withdrawal. The job's leader signs later.
+        with contextlib.suppress(UnavailableError):
+            history = sign_releases(await self.signer.read_key(), job_id, history)
 
         def change(current: Job) -> History:
             if current.releases != job.releases:
                 raise UnavailableError(f"the releases of job {job_id!r} changed meanwhile")
-            unix_time = self._view.get_unix_time()
-            return releases.withdraw_release(completed, request.release, unix_time, fallback)
+            jobs = self._view.snapshot.jobs
+            if reason := find_withdrawal_conflict(jobs, current, withdrawn, history):
+                raise ReleaseError(reason)
+            return history
 
-        command = identify_command(key, "withdraw", request)
         description = f"withdrew release {request.release}"
-        await self._commit_history(job_id, command, description, change, operator)
+        is_replaced = history[-1].number > before[-1].number
+        await self._commit_history(
+            job_id, command, description, change, operator if is_replaced else None
+        )
 
     async def _draft_release(
         self, job: Job, source: Job, request: NewRelease
@@ -220,8 +230,6 @@ class ReleaseCommands:
         words = get_metadata(model).get(VOCABULARY_KEY, "").encode()
         if not (request.artifacts or request.has_quantized_copy or words):
             return draft
-        # An earlier node would drop them from the record, and delete their blobs.
-        check_upgraded(self._view.snapshot)
         files = {
             name: await renew_artifact(self._replicator, job, name, digest)
             for name, digest in request.artifacts.items()
@@ -235,27 +243,23 @@ class ReleaseCommands:
             files[releases.QUANTIZED_ARTIFACT_NAME] = copy
         return structs.replace(draft, artifacts=dict(sorted(files.items())))
 
-    def _sign_release(self, job_id: str, draft: Release) -> Release:
-        """Blocks. A cluster from before 0.6.0 has no key until its files are generated again."""
-        if not (draft.model and self._key_file and self._key_file.exists()):
-            return draft
-        try:
-            key = read_signing_key(self._key_file)
-        except ConfigError as error:
-            raise UnavailableError(f"{self._view.node.name} cannot sign: {error}") from error
-        fields = draft.model.version, draft.model.served_file, draft.artifacts or {}
-        signature = key.sign(releases.format_manifest(job_id, *fields))
-        return structs.replace(draft, signature=signature.hex())
-
-    def _get_release_targeting(self, job: Job, source: Job) -> TargetingConfig | None:
-        conditions = get_conditions(source.targeting)
+    def _address_release(self, job: Job, source: Job, draft: Release) -> Release:
+        """Store which devices get the release, so that no later change of a job affects that."""
+        snapshot, unix_time = self._view.snapshot, self._view.get_unix_time()
         if reason := find_targeting_conflict(job, source):
             raise RefusalError(ErrorCode.INVALID_MODEL, reason)
-        if conditions and (reason := find_upgrade_wait(self._view.snapshot)):
-            # An earlier node would serve the release to every device, and drop its targeting.
-            message = "the release of a targeted job's model needs every node to be upgraded"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, f"{message}: {reason}")
-        return conditions
+        conditions = get_conditions(source.targeting)
+        release = structs.replace(draft, unix_time=unix_time, targeting=conditions or UNSET)
+        release = assign_route(snapshot.jobs, job, release, unix_time)
+        entry_ids = {*snapshot.jobs, *snapshot.unreadable_jobs, *list_entry_ids(job)}
+        if release.route and release.route.entry_job not in entry_ids:
+            # A stopped job can outlast its entry job.
+            release = structs.replace(release, route=UNSET)
+        if release.replaced_job_ids and (reason := find_upgrade_wait(snapshot)):
+            # An earlier node would drop that field. It derives the route and the rank itself.
+            message = f"replacing the release of job {release.replaced_job_ids[0]!r} needs every"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, f"{message} node upgraded: {reason}")
+        return release
 
     def _check_flag(self, release: Release, remedy: str) -> None:
         if release.model and is_release_flagged(self._view.snapshot.jobs, release):
@@ -299,15 +303,17 @@ class ReleaseCommands:
         """`operator` is recorded in the release that `change` adds."""
 
         def change_job(job: Job) -> Job:
-            *earlier, last = _apply_change(change, job)
+            with _refuse_release_errors():
+                *earlier, last = change(job)
             last = structs.replace(last, operator=operator or last.operator)
             return structs.replace(job, releases=(*earlier, last))
 
         await self._commands.commit_change(job_id, command, description, change_job)
 
 
-def _apply_change(change: Callable[[Job], History], job: Job) -> History:
+@contextlib.contextmanager
+def _refuse_release_errors() -> Iterator[None]:
     try:
-        return change(job)
+        yield
     except ReleaseError as error:
         raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error

@@ -1,72 +1,118 @@
-"""The earlier releases that a withdrawal serves, or that remain for untargeted devices."""
+"""The earlier releases that a withdrawal serves, or that remain for untargeted devices.
+
+A release is withdrawn only if it is proven unusable. A read that fails raises an error instead.
+"""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec import UNSET, structs
 
-from rookfl.coordinator.releases.provenance import (
-    find_privacy_conflict,
-    find_targeting_conflict,
-    read_provenance,
-)
-from rookfl.core.records.releases import History, Release, list_fallbacks
+from rookfl.coordinator.releases.provenance import find_privacy_conflict, read_provenance
+from rookfl.core.legacy.stored_releases import get_ranked_releases
+from rookfl.core.records import releases
+from rookfl.core.records.provenance import Provenance, TrainedModel
+from rookfl.core.records.releases import History, Release
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.targeting import get_conditions
-from rookfl.protocol.errors import ProtocolError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.versions import VersionIndex
 
-# For all version records of one withdrawal. It is below a client's read timeout.
+# For the version records of one release. It is below a client's read timeout.
 READ_TIMEOUT_SECONDS = 2.0
 
 
-async def select_fallback(
-    jobs: Mapping[str, Job], history: History, has_files: Callable[[Release], Awaitable[bool]]
-) -> Release | None:
-    """Return the replacement of the last release of a result of `complete_stored_releases`."""
-    for release in list_fallbacks(history):
-        is_allowed = release.provenance and not is_release_flagged(jobs, release)
-        if is_allowed and await has_files(release):
+def withdraw_flagged_releases(jobs: Mapping[str, Job], history: History) -> History:
+    """Return a history whose untargeted devices get no flagged release."""
+    for release in releases.list_remaining_releases(history):
+        if is_release_flagged(jobs, release):
+            withdrawn = structs.replace(release, is_withdrawn=True)
+            marked = tuple(withdrawn if item == release else item for item in history)
+            return withdraw_flagged_releases(jobs, marked)
+    return history
+
+
+class FallbackChecker:
+    """`job` replaces its record in `snapshot`, which a restore has not written yet."""
+
+    def __init__(self, versions: VersionIndex, snapshot: Snapshot, job: Job) -> None:
+        self._versions = versions
+        self._snapshot = snapshot
+        self._jobs: Mapping[str, Job] = {**snapshot.jobs, job.job_id: job}
+        self._job = job
+
+    async def withdraw_release(
+        self,
+        history: History,
+        number: int,
+        unix_time: float,
+        has_files: Callable[[Release], Awaitable[bool]],
+    ) -> History:
+        """Check every release that a device gets afterwards. Raises `ReleaseError`."""
+        withdrawn = releases.get_withdrawable_release(history, number)
+        # Only the withdrawal of the last release replaces the served ones.
+        served = () if withdrawn == history[-1] else releases.list_served_releases(history)
+        accepted = [item for item in served if item.percentage == 100]
+        skipped = []
+        for release in releases.list_fallbacks(history, withdrawn):
+            if any(later.replaces_release(release) for later in accepted):
+                continue
+            is_usable = not is_release_flagged(self._jobs, release) and await has_files(release)
+            completed = await self._complete_release(release) if is_usable else release
+            if is_usable and completed.provenance:
+                accepted.append(completed)
+                history = tuple(completed if item == release else item for item in history)
+            else:
+                skipped.append(release)
+        return releases.withdraw_release(history, number, unix_time, skipped)
+
+    async def complete_stored_releases(self) -> History:
+        """Return the job's history for a new release that leaves devices with earlier ones."""
+        history = get_ranked_releases(self._job)
+        return tuple([await self._complete_release(release) for release in history])
+
+    async def _complete_release(self, release: Release) -> Release:
+        """Add the records of format 6, unless the model is absent or has weaker privacy."""
+        model = release.model
+        if model is None or release.provenance or release.is_withdrawn:
             return release
-    return None
+        if reason := self._snapshot.unreadable_jobs.get(model.job_id):
+            subject = f"job {model.job_id!r}, which has the model of release {release.number},"
+            raise UnavailableError(f"{subject} is blocked: {reason}")
+        source = self._jobs.get(model.job_id)
+        if not (source and source.has_version(model.version)):
+            return release
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                provenance = await self._read_provenance(source, model.version)
+        except TimeoutError as error:
+            raise UnavailableError(
+                f"the version records of release {release.number} were not read in "
+                f"{READ_TIMEOUT_SECONDS:g} s"
+            ) from error
+        except RefusalError as error:
+            if error.code != ErrorCode.BLOB_LOST:
+                raise
+            # As for a deleted source, a lineage that no record proves counts as unprotected.
+            trained = TrainedModel(model.job_id, model.version, model.digest)
+            is_allowed = source is self._job or not (self._job.is_private or self._job.is_secure)
+            provenance = Provenance(0, 0, trained, trained, trained) if is_allowed else None
+        if provenance is None:
+            return release
+        # It was served to every app. Only one that may be unable to load it stops getting it.
+        # A withdrawal reads no model, so a file of another size counts as one with other shapes.
+        has_other_shapes = source is not self._job and model.size != self._job.latest.model_size
+        return structs.replace(
+            release,
+            provenance=provenance,
+            targeting=(has_other_shapes and get_conditions(source.targeting)) or UNSET,
+            has_other_shapes=has_other_shapes or UNSET,
+        )
 
-
-async def complete_stored_releases(
-    versions: VersionIndex, jobs: Mapping[str, Job], job: Job
-) -> History:
-    """Add the records of format 6 to each earlier release that `job` could create now.
-
-    The others stay unchanged, and replace no release. So do those whose records cannot be read.
-    """
-
-    async def complete_release(release: Release) -> Release:
-        if release.model and not (release.provenance or release.is_withdrawn):
-            with contextlib.suppress(ProtocolError, TimeoutError):
-                async with asyncio.timeout(READ_TIMEOUT_SECONDS):
-                    return await _check_stored_release(versions, jobs, job, release)
-        return release
-
-    return tuple(await asyncio.gather(*map(complete_release, job.releases)))
-
-
-async def _check_stored_release(
-    versions: VersionIndex, jobs: Mapping[str, Job], job: Job, release: Release
-) -> Release:
-    model = release.model
-    assert model
-    source = jobs.get(model.job_id)
-    if not (source and source.has_version(model.version)) or find_targeting_conflict(job, source):
-        return release
-    record = await versions.read_version(source, model.version)
-    if await find_privacy_conflict(versions, jobs, job, source, record):
-        return release
-    # A withdrawal reads no model, so a file of another size counts as one with other shapes.
-    has_other_shapes = source.job_id != job.job_id and model.size != job.latest.model_size
-    return structs.replace(
-        release,
-        provenance=await read_provenance(versions, jobs, source, record),
-        targeting=get_conditions(source.targeting) or UNSET,
-        has_other_shapes=has_other_shapes or UNSET,
-    )
+    async def _read_provenance(self, source: Job, version: int) -> Provenance | None:
+        record = await self._versions.read_version(source, version)
+        if await find_privacy_conflict(self._versions, self._jobs, self._job, source, record):
+            return None
+        return await read_provenance(self._versions, self._jobs, source, record)

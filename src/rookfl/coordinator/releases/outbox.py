@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from rookfl.core.records.quality import Regression
-from rookfl.core.records.releases import describe_release, get_last_release
+from rookfl.core.records.releases import History, Release, describe_release, get_last_release
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.disclosure import can_disclose
 from rookfl.storage.state.records import format_outbox_prefix
@@ -63,25 +63,27 @@ def _describe_changes(before: Job, after: Job) -> Iterator[tuple[str, str, dict[
         text = f"is paused at version {version}" + (f": {regression}" if regression else "")
         yield "job.paused", text, {"version": version, "regression": regression}
     old, new = get_last_release(before.releases), get_last_release(after.releases)
-    if new == old:
-        return
     text = f"serves {describe_release(new)}"
-    if new.number == old.number:
-        yield "release.extended", text, {"release": new}
-    elif structs.replace(old, is_withdrawn=True) in after.releases:
-        withdrawn = [x for x in after.releases if x.is_withdrawn and x not in before.releases]
-        # The replacement displaces the first release of a full history, even if that is withdrawn.
-        first = before.releases[0]
-        if (
-            first.number < after.releases[0].number
-            and first.model
-            and not first.is_withdrawn
-            and (first.has_same_files(old) or (first.percentage == 100 and not new.model))
-        ):
-            withdrawn.insert(0, first)
-        for item in withdrawn:
-            summary = f"has withdrawn release {item.number}, and {text}"
-            data = {"release": new, "withdrawn_release": item.number}
-            yield "release.withdrawn", summary, data
-    else:
+    if withdrawn_numbers := _list_withdrawn_numbers(before.releases, after.releases):
+        for number in withdrawn_numbers:
+            data = {"release": new, "withdrawn_release": number}
+            yield "release.withdrawn", f"has withdrawn release {number}, and {text}", data
+    elif new.number != old.number:
         yield "release.created", text, {"release": new}
+    elif new.percentage != old.percentage:
+        yield "release.extended", text, {"release": new}
+
+
+def _list_withdrawn_numbers(before: History, after: History) -> list[int]:
+    """Only numbers are compared, because an upgrade and a new key change other fields."""
+    states = {item.number: item.is_withdrawn for item in after}
+    active = [item for item in before if item.model and not item.is_withdrawn]
+    if not any(states.get(item.number) for item in active):
+        return []
+
+    def is_withdrawn(item: Release) -> bool:
+        # The replacement displaces a release of a full history, even one that is withdrawn with it.
+        is_skipped = item.percentage == 100 and not after[-1].model
+        return states.get(item.number, is_skipped or item.has_same_files(before[-1]))
+
+    return [item.number for item in active if is_withdrawn(item)]

@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec import structs
 
-from rookfl.coordinator.releases.fallbacks import complete_stored_releases, select_fallback
+from rookfl.coordinator.releases.fallbacks import FallbackChecker, withdraw_flagged_releases
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
 from rookfl.core.records.identifiers import BlobId
@@ -16,7 +16,7 @@ from rookfl.core.records.releases import (
     list_pinned_models,
     list_served_releases,
 )
-from rookfl.core.rounds.dependencies import is_release_flagged, remove_routes
+from rookfl.core.rounds.dependencies import get_routed_job_ids, is_release_flagged, remove_routes
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state.version_recovery import RebuildingVersionIndex
@@ -144,13 +144,13 @@ async def remove_missing_releases(
             f"--serve-release names {releases.describe_release(history[-1])}, which the regression "
             "guard has flagged; name an earlier release, or 0",
         )
-    if any(map(describe_absence, list_served_releases(history))):
-        history = await complete_stored_releases(versions, jobs, job)
+    if has_new_fallback:
+        history = withdraw_flagged_releases(jobs, history)
+    checker = FallbackChecker(versions, view.snapshot, job)
     while any(map(describe_absence, list_served_releases(history))):
-        fallback = await select_fallback(jobs, history, has_files)
-        unix_time = view.get_unix_time()
-        history = releases.withdraw_release(history, history[-1].number, unix_time, fallback)
+        number, unix_time = history[-1].number, view.get_unix_time()
+        history = await checker.withdraw_release(history, number, unix_time, has_files)
     if may_withdraw:
-        job = remove_routes(job, (job.routes or {}).keys() - jobs.keys())
+        job = remove_routes(job, get_routed_job_ids(job) - jobs.keys())
     remaining = (item for item in history if item.is_withdrawn or not describe_absence(item))
     return structs.replace(job, releases=tuple(remaining))

@@ -1,12 +1,12 @@
 """A job's releases, and which of them a device is served (docs/releases.md).
 
 A history is ordered by number. Its last release is served to `percentage` of the devices. The
-others get the one before it, whose `percentage` is always 100. No function here lowers the number
-that a device is served, or changes the model of a number.
+others get the one before it, whose `percentage` is always 100. No function here changes the files
+of a number. `core.rounds.release_routes` derives the number that a device sees.
 """
 
 import hashlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Annotated
 
 from msgspec import UNSET, Meta, Struct, UnsetType, structs
@@ -16,6 +16,7 @@ from rookfl.core.settings.base import Fraction, Settings
 from rookfl.core.settings.targeting import (
     DeviceProfile,
     TargetingConfig,
+    covers_route,
     covers_targeting,
     describe_targeting,
     matches_profile,
@@ -102,6 +103,15 @@ class Release(Struct, frozen=True):
     artifacts: dict[str, ModelFile] | UnsetType = UNSET
     # Of `format_manifest`, in hexadecimal. Unset if the coordinator had no `release.key`.
     signature: str | UnsetType = UNSET
+    # A release from before format 7 gets the fields below from `core.legacy.stored_releases`.
+    # The releasing job's targeting at the time of the release, if that had an `entry_job`.
+    route: TargetingConfig | UnsetType = UNSET
+    # Exceeds that of every earlier release of any job. A copy under a new number keeps it.
+    rank: int | UnsetType = UNSET
+    # The finished jobs, such as arms, whose earlier releases this one of their entry job replaces.
+    replaced_job_ids: tuple[str, ...] | UnsetType = UNSET
+    # Release 0.6.0 may have served other files under `number`.
+    has_reused_number: bool | UnsetType = UNSET
 
     @property
     def quantized_file(self) -> ModelFile | None:
@@ -130,7 +140,14 @@ class Release(Struct, frozen=True):
     def replaces_release(self, earlier: "Release") -> bool:
         """Return whether every device that `earlier` is for can get this release."""
         omits_undeclared = self.targeting and self.has_other_shapes and not earlier.has_other_shapes
-        return self.covers_devices(earlier.targeting or None) and not omits_undeclared
+        is_covered = self.covers_devices(earlier.targeting or None) and not omits_undeclared
+        return is_covered and self.covers_routed_devices(earlier.route or None)
+
+    def covers_routed_devices(self, route: TargetingConfig | None) -> bool:
+        """Return whether it is routed to all devices of `route`. "No model" has no route."""
+        if not (self.model and route and route.entry_job):
+            return True
+        return bool(self.route and covers_route(self.route, route))
 
 
 History = tuple[Release, ...]
@@ -155,12 +172,21 @@ def list_remaining_releases(history: History) -> History:
     return tuple(reachable[1:])
 
 
+def list_reachable_releases(history: History) -> History:
+    """Return all that some device gets, in the order in which a device tries them."""
+    return (*reversed(list_served_releases(history)), *list_remaining_releases(history))
+
+
 def list_gate_baselines(history: History, targeting: TargetingConfig | None) -> History:
     """Return the releases that a job's devices are served. The complete one is the first."""
     complete, *staged = list_served_releases(history)
     baselines = [complete]
     for item in list_remaining_releases(history):
-        if item.model and not any(later.covers_devices(targeting) for later in baselines):
+        if item.model and not any(
+            later.covers_devices(targeting)
+            and (not item.route or later.covers_routed_devices(targeting))
+            for later in baselines
+        ):
             baselines.append(item)
     return (*baselines, *staged)
 
@@ -187,14 +213,30 @@ def format_manifest(
     return "".join(f"{line}\n" for line in lines).encode()
 
 
-def list_fallbacks(history: History) -> list[Release]:
-    """Return the releases that may replace the last one, newest first."""
-    last = get_last_release(history)
+def list_fallbacks(history: History, withdrawn: Release) -> list[Release]:
+    """Return the releases that may be served after the withdrawal of `withdrawn`, newest first."""
     return [
         release
         for release in _list_complete_releases(history)
-        if release.model and not release.has_same_files(last)
+        if release.model and not release.has_same_files(withdrawn)
     ]
+
+
+def list_device_releases(
+    history: History, job_id: str, device_id: str, highest_release: int, profile: DeviceProfile
+) -> Iterator[Release]:
+    """Yield the releases that target a device, newest first, whatever their routes.
+
+    Each rollout orders the devices anew, so that no device is always among the first. A device
+    keeps a staged release that it has received under another ID.
+    """
+    served = list_served_releases(history)
+    content = f"rollout/{job_id}/{served[-1].rollout_seed}/{device_id}"
+    digest = hashlib.sha256(content.encode(errors="surrogatepass")).digest()
+    is_included = 100 * int.from_bytes(digest[:4]) < served[-1].percentage * 2**32
+    newest = served if is_included or highest_release > served[0].number else served[:1]
+    candidates = *reversed(newest), *_list_checked_releases(history), Release(0)
+    return (item for item in candidates if item.is_for_device(profile))
 
 
 def select_release(
@@ -204,28 +246,16 @@ def select_release(
     highest_release: int = 0,
     profile: DeviceProfile = DeviceProfile(),  # noqa: B008
 ) -> Release:
-    """Each rollout orders the devices anew, so that no device is always among the first.
-
-    A device keeps a staged release that it has received under another ID. If the release is for
-    other devices, it gets the last one for itself, under a number that it accepts.
-    """
-    served = list_served_releases(history)
-    content = f"rollout/{job_id}/{served[-1].rollout_seed}/{device_id}"
-    digest = hashlib.sha256(content.encode(errors="surrogatepass")).digest()
-    is_included = 100 * int.from_bytes(digest[:4]) < served[-1].percentage * 2**32
-    newest = served[-1] if is_included or highest_release > served[0].number else served[0]
-    candidates = newest, *_list_checked_releases(history), Release(0)
-    release = next(item for item in candidates if item.is_for_device(profile))
-    if release.number < highest_release:
-        return structs.replace(release, number=newest.number)
-    return release
+    """Return the release of a device that names the job. Its number can be any earlier one."""
+    return next(list_device_releases(history, job_id, device_id, highest_release, profile))
 
 
-def add_release(history: History, release: Release) -> History:
-    """Append `release` under the next number."""
+def add_release(history: History, release: Release, *, replaces_others: bool = False) -> History:
+    """Append `release` under the next number. `replaces_others` refers to other jobs' releases."""
     last = get_last_release(history)
-    names = "model", "targeting", "artifacts", "signature"
-    if all(getattr(last, name) == getattr(release, name) for name in names):
+    names = "model", "targeting", "route", "replaced_job_ids", "artifacts", "signature"
+    is_repeated = all(getattr(last, name) == getattr(release, name) for name in names)
+    if is_repeated and not replaces_others:
         raise ReleaseError(f"this version is already {describe_release(last)}")
     if last.percentage < 100 and release.percentage < 100:
         raise ReleaseError(
@@ -233,7 +263,14 @@ def add_release(history: History, release: Release) -> History:
             "complete or withdraw it before another staged rollout"
         )
     release = structs.replace(release, number=last.number + 1, rollout_seed=last.number + 1)
-    return _trim_history((*history, release))
+    trimmed = _trim_history(extended := (*history, release))
+    for item in list_remaining_releases(extended):
+        if item.model and item not in trimmed:
+            raise ReleaseError(
+                f"a job keeps {MAX_RELEASE_COUNT} releases, and devices still get each; withdraw a "
+                f"remaining one first, such as {describe_release(item)}"
+            )
+    return trimmed
 
 
 def extend_rollout(history: History, number: int, percentage: float, operator: str) -> History:
@@ -250,22 +287,38 @@ def extend_rollout(history: History, number: int, percentage: float, operator: s
     return (*history[:-1], extended)
 
 
-def withdraw_release(
-    history: History, number: int, unix_time: float, fallback: Release | None
-) -> History:
-    """Serve the model of `fallback`, which is one of `list_fallbacks`, under a new number.
+def get_withdrawable_release(history: History, number: int) -> Release:
+    """Return the last release or a remaining one."""
+    for release in list_remaining_releases(history):
+        if release.number == number and release.model:
+            for served in filter(release.has_same_files, list_served_releases(history)):
+                raise ReleaseError(
+                    f"release {number} has the files of release {served.number}; "
+                    "withdraw or replace that release first"
+                )
+            return release
+    return _get_changeable_release(history, number)
 
-    The fallbacks that it skips are withdrawn too, so that they keep no model and no job.
+
+def withdraw_release(
+    history: History, number: int, unix_time: float, skipped: Collection[Release] = ()
+) -> History:
+    """Withdraw a release and all with its files. Devices get the earlier ones but `skipped`.
+
+    Those are withdrawn too, so that they keep no model and no job. If the release is the last, the
+    previous one is repeated under a new number.
     """
-    last = _get_changeable_release(history, number)
-    skipped = [r for r in list_fallbacks(history) if not fallback or r.number > fallback.number]
+    withdrawn = get_withdrawable_release(history, number)
     marked = tuple(
         structs.replace(item, is_withdrawn=True)
-        if item in skipped or last.has_same_files(item)
+        if item in skipped or withdrawn.has_same_files(item)
         else item
         for item in history
     )
-    return _add_replacement(marked, fallback, unix_time)
+    if withdrawn != history[-1]:
+        return marked
+    fallback = next((item for item in _list_complete_releases(marked) if item.model), None)
+    return _trim_history(_add_replacement(marked, fallback, unix_time))
 
 
 def skip_release_numbers(history: History, last_number: int) -> History:
@@ -275,7 +328,7 @@ def skip_release_numbers(history: History, last_number: int) -> History:
     if served[0].number >= (last_number := max(last_number, served[-1].number)):
         return history
     renumbered = (structs.replace(r, number=n) for n, r in enumerate(served, last_number + 1))
-    return _trim_history((*history, *renumbered))
+    return _trim_history((*history, *renumbered), keeps_files=True)
 
 
 def restore_releases(
@@ -303,7 +356,8 @@ def restore_releases(
     fallback = complete.get(served_number or 0, Release(0))
     later = [r for r in history if r.number > (served_number or 0) and not r.is_withdrawn]
     withdrawn = [item for item in later if not item.has_same_files(fallback)]
-    return _add_replacement(_mark_withdrawn(renumbered, withdrawn), fallback, unix_time)
+    marked = _mark_withdrawn(renumbered, withdrawn)
+    return _trim_history(_add_replacement(marked, fallback, unix_time), keeps_files=True)
 
 
 def get_release_state(history: History, release: Release) -> str:
@@ -346,11 +400,20 @@ def _list_checked_releases(history: History) -> list[Release]:
     return [item for item in _list_complete_releases(history) if item.provenance or not item.model]
 
 
-def _trim_history(history: History) -> History:
-    """Drop the oldest releases, but last those that devices still get."""
-    remaining = list_remaining_releases(history)
-    excess_count = max(0, len(history) - MAX_RELEASE_COUNT)
-    dropped = sorted(history[:-2], key=lambda item: item in remaining)[:excess_count]
+def _trim_history(history: History, *, keeps_files: bool = False) -> History:
+    """Drop the oldest releases, but last those that devices still get.
+
+    With `keeps_files`, first drop those that are withdrawn or repeated.
+    """
+
+    def has_own_files(item: Release) -> bool:
+        later = (other for other in history if other.number > item.number)
+        copies = (x for x in later if x.rank == item.rank and x.has_same_files(item))
+        return bool(item.model) and not (item.is_withdrawn or any(copies))
+
+    reachable = list_reachable_releases(history)
+    ordered = sorted(history, key=lambda x: (x in reachable, keeps_files and has_own_files(x)))
+    dropped = ordered[: max(0, len(history) - MAX_RELEASE_COUNT)]
     return tuple(item for item in history if item not in dropped)
 
 
@@ -364,8 +427,9 @@ def _add_replacement(history: History, fallback: Release | None, unix_time: floa
         rollout_seed=0,
         operator=None,
         rollout_operators=UNSET,
+        has_reused_number=UNSET,
     )
-    return _trim_history((*history, replacement))
+    return (*history, replacement)
 
 
 def _mark_withdrawn(history: History, withdrawn: list[Release]) -> History:

@@ -10,9 +10,15 @@ from typing import Literal, NamedTuple
 from msgspec import UNSET, structs
 
 from rookfl.core.quality.checks import list_needed_versions
-from rookfl.core.records.releases import Release, list_pinned_models, list_served_releases
+from rookfl.core.records.releases import (
+    Release,
+    list_pinned_models,
+    list_remaining_releases,
+    list_served_releases,
+)
 from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_routes import list_release_routes
 from rookfl.core.settings.targeting import TargetingConfig
 
 DependencyKind = Literal[
@@ -21,6 +27,7 @@ DependencyKind = Literal[
     "evaluation",
     "candidate",
     "entry_job",
+    "release_route",
     "last_good_version",
     "pin",
 ]
@@ -30,6 +37,7 @@ _REQUIRED_KINDS: dict[DependencyKind, tuple[str, str]] = {
     "served_release": ("serves {} as a release", "replace or withdraw that release"),
     "evaluation": ("has a pending evaluation of {}", "cancel that evaluation"),
     "entry_job": ("has {} as its targeting.entry_job", "stop that job or change its targeting"),
+    "release_route": ("has releases for the apps that name {}", "withdraw those releases"),
 }
 
 
@@ -62,11 +70,19 @@ def list_dependencies(job: Job) -> Iterator[Dependency]:
     # A finished job continues once `max_version` is raised.
     if job.targeting and job.targeting.entry_job and job.state != "stopped":
         yield Dependency("entry_job", job.targeting.entry_job)
+    for entry_id in sorted({route.entry_job or "" for route in list_release_routes(job)}):
+        yield Dependency("release_route", entry_id)
     named_versions = {job.regression.last_good_version} if job.regression else set()
     for version in named_versions | list_needed_versions(get_guard_state(job)):
         yield Dependency("last_good_version", job.job_id, version)
     for version in job.pinned_versions:
         yield Dependency("pin", job.job_id, version)
+
+
+def list_entry_ids(job: Job) -> set[str]:
+    """Return the jobs through which devices reach the rounds or the releases of `job`."""
+    kinds = "entry_job", "release_route"
+    return {item.job_id for item in list_dependencies(job) if item.kind in kinds}
 
 
 def get_protected_versions(job: Job) -> set[int]:
@@ -90,21 +106,39 @@ def update_pins(source: Job, dependents: Iterable[Job]) -> Job:
 
 
 def update_route(entry: Job, job: Job) -> Job:
-    """Return `entry` with the current route of `job`, or `entry` itself if it has that."""
-    routes, releasing_ids = dict(entry.routes or {}), {*(entry.releasing_route_ids or ())}
-    routes.pop(job.job_id, None)
-    releasing_ids.discard(job.job_id)
+    """Return `entry` with the current routes of `job`, or `entry` itself if it has those."""
+    changed = remove_routes(entry, [job.job_id])
+    routes, earlier_routes = dict(changed.routes or {}), dict(changed.earlier_routes or {})
+    releasing_ids = {*(changed.releasing_route_ids or ())}
+    released = [route for route in list_release_routes(job) if route.entry_job == entry.job_id]
     if job.targeting and job.targeting.entry_job == entry.job_id:
-        if list_pinned_models(job.releases):
+        if released or list_pinned_models(job.releases):
             releasing_ids.add(job.job_id)
         if job.job_id in releasing_ids or not job.is_finished:
             routes[job.job_id] = job.targeting
-    return _replace_routes(entry, routes, releasing_ids)
+    if earlier := tuple(route for route in released if route != job.targeting):
+        earlier_routes[job.job_id] = earlier
+        releasing_ids.add(job.job_id)
+    return _replace_routes(entry, routes, earlier_routes, releasing_ids)
 
 
 def remove_routes(entry: Job, job_ids: Collection[str]) -> Job:
     routes = {key: item for key, item in (entry.routes or {}).items() if key not in job_ids}
-    return _replace_routes(entry, routes, routes.keys() & {*(entry.releasing_route_ids or ())})
+    earlier = {
+        key: item for key, item in (entry.earlier_routes or {}).items() if key not in job_ids
+    }
+    releasing_ids = {*(entry.releasing_route_ids or ())}.difference(job_ids)
+    return _replace_routes(entry, routes, earlier, releasing_ids)
+
+
+def get_routed_job_ids(entry: Job) -> set[str]:
+    return {*(entry.routes or ()), *(entry.earlier_routes or ())}
+
+
+def list_copied_routes(entry: Job, job_id: str) -> list[TargetingConfig]:
+    """Return the routes by which `job_id` may serve a release, without reading its record."""
+    current = (entry.routes or {}).get(job_id)
+    return [*([current] if current else []), *(entry.earlier_routes or {}).get(job_id, ())]
 
 
 def list_changed_sources(jobs: Mapping[str, Job], job: Job) -> list[Job]:
@@ -115,7 +149,8 @@ def list_changed_sources(jobs: Mapping[str, Job], job: Job) -> list[Job]:
         updated
         for source in jobs.values()
         if (
-            source.job_id in job_ids or job.job_id in {*source.release_pins, *(source.routes or ())}
+            source.job_id in job_ids
+            or job.job_id in {*source.release_pins, *get_routed_job_ids(source)}
         )
         and (updated := update_pins(source, [job])) is not source
     ]
@@ -143,12 +178,14 @@ def find_deletion_conflict(jobs: Mapping[str, Job], job_id: str) -> str | None:
                 return f"job {job.job_id!r} {usage.format(dependency)}; {remedy} first"
     for job in jobs.values():
         # A withdrawal returns to no release that is flagged, or that reached only some devices.
-        fallbacks = (r for r in job.releases if not is_release_flagged(jobs, r))
+        remaining = list_remaining_releases(job.releases)
+        fallbacks = (r for r in job.releases if r in remaining or not is_release_flagged(jobs, r))
         for model in list_pinned_models(item for item in fallbacks if item.percentage == 100):
             if job.job_id != job_id == model.job_id:
                 return (
                     f"job {job.job_id!r} would serve version {model.version} of job {job_id!r} "
-                    "after a withdrawal; `rookfl job prune` deletes the other models"
+                    "after a withdrawal, or to other devices; "
+                    "`rookfl job prune` deletes the other models"
                 )
     return None
 
@@ -169,11 +206,20 @@ def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
     return changed_jobs
 
 
-def _replace_routes(entry: Job, routes: dict[str, TargetingConfig], releasing_ids: set[str]) -> Job:
-    job_ids = tuple(sorted(releasing_ids))
-    if (routes, job_ids) == (entry.routes or {}, entry.releasing_route_ids or ()):
+def _replace_routes(
+    entry: Job,
+    routes: dict[str, TargetingConfig],
+    earlier_routes: dict[str, tuple[TargetingConfig, ...]],
+    releasing_ids: set[str],
+) -> Job:
+    fields = {
+        "routes": routes or UNSET,
+        "earlier_routes": earlier_routes or UNSET,
+        "releasing_route_ids": tuple(sorted(releasing_ids)) or UNSET,
+    }
+    if all(getattr(entry, name) == value for name, value in fields.items()):
         return entry
-    return structs.replace(entry, routes=routes or UNSET, releasing_route_ids=job_ids or UNSET)
+    return structs.replace(entry, **fields)
 
 
 def _get_needed_versions(job: Job, source_id: str) -> set[int]:

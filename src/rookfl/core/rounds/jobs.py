@@ -81,8 +81,10 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     # By the ID of a job that has this entry job, and rounds or releases: a copy of its targeting,
     # which applies while its own record is unreadable.
     routes: dict[str, TargetingConfig] | UnsetType = UNSET
-    # Those of `routes` that have a released model. After a restore, their devices wait for them.
+    # The routed jobs that have a released model. After a restore, their devices wait for them.
     releasing_route_ids: tuple[str, ...] | UnsetType = UNSET
+    # By job ID: the routes of its releases that differ from its entry in `routes`.
+    earlier_routes: dict[str, tuple[TargetingConfig, ...]] | UnsetType = UNSET
     webhook_event_count: int = 0
     # This many pages of version records have moved from etcd to blobs.
     version_page_count: int = 0

@@ -1,8 +1,10 @@
 """The job whose release a device gets, and its number there (journal/release-routing.md).
 
+Each release stores its route and its rank, so no setting of a job affects a read.
+
 Each job numbers its own releases. A device's number is that one, plus an offset that identifies
-the job, plus the multiple of `_NUMBER_MODULUS` that keeps it from falling. So it rises when the
-device's route changes, and no server stores anything per device.
+the job, plus the multiple of `_NUMBER_MODULUS` that keeps it from falling. So it rises whenever the
+device gets another release, and no server stores anything per device.
 """
 
 import functools
@@ -10,13 +12,17 @@ import hashlib
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.core.devices.locales import UNDETERMINED_LOCALE, get_specificity, list_language_ranges
+from rookfl.core.legacy.stored_releases import get_ranked_releases
 from rookfl.core.records.releases import (
+    History,
     Release,
     get_last_release,
+    list_device_releases,
     list_gate_baselines,
+    list_reachable_releases,
     select_release,
 )
 from rookfl.core.rounds.jobs import Job
@@ -24,7 +30,9 @@ from rookfl.core.settings.targeting import (
     DeviceProfile,
     TargetingConfig,
     are_disjoint,
+    covers_route,
     covers_targeting,
+    get_conditions,
     is_targeted,
 )
 
@@ -42,33 +50,98 @@ class RoutedRelease(NamedTuple):
     device_number: int
 
 
+class _Candidate(NamedTuple):
+    """A device gets the greatest one. A finished job and its successor can have equal locales."""
+
+    specificity: int
+    rank: int
+    job_id: str
+    number: int
+    release: Release
+
+
 def route_release(
     entry: Job, jobs: Iterable[Job], device_id: str, highest_release: int, profile: DeviceProfile
 ) -> RoutedRelease:
     """Return the release of the most specific route that has a model for it, or that of `entry`."""
-    arguments, candidates = (device_id, highest_release, profile), []
-    for job, targeting in _list_routes(jobs, entry.job_id):
-        if not is_routed(targeting, device_id, profile):
-            continue
-        routed = _select_job_release(job, _compute_offset(job.job_id, job.salt), *arguments)
-        if _is_routable(routed.release):
-            specificity = _get_route_specificity(targeting, profile.locale)
-            candidates.append((_rank_release(job, routed.release, specificity), routed))
-    return max(candidates)[1] if candidates else _select_job_release(entry, 0, *arguments)
+    own_highest = _get_own_highest(entry, 0, highest_release)
+    own = select_release(entry.releases, entry.job_id, device_id, own_highest, profile)
+    candidates = []
+    for job in jobs:
+        release = _select_routed_release(job, entry.job_id, device_id, highest_release, profile)
+        if release and not _is_replaced(job.job_id, release, own):
+            candidates.append((_create_candidate(job, release, profile.locale), job))
+    if not candidates:
+        return _number_release(entry, own, 0, highest_release)
+    candidate, job = max(candidates)
+    offset = _compute_offset(job.job_id, job.salt)
+    return _number_release(job, candidate.release, offset, highest_release)
+
+
+def assign_route(jobs: Mapping[str, Job], job: Job, release: Release, unix_time: float) -> Release:
+    """Return a new release of `job` with all that `route_release` needs of the jobs' settings.
+
+    `unix_time` matters only against the releases of jobs that are unreadable or not restored yet.
+    """
+    ranks = (item.rank or 0 for other in jobs.values() for item in get_ranked_releases(other))
+    job_ids = {other.job_id for other, _ in _list_sample_releases(jobs, job) if other.is_finished}
+    return structs.replace(
+        release,
+        route=job.targeting if job.targeting and job.targeting.entry_job else UNSET,
+        rank=max(max(ranks, default=0) + 1, int(unix_time * 1e6)),
+        replaced_job_ids=tuple(sorted(job_ids)) or UNSET,
+    )
 
 
 def list_replaced_releases(jobs: Mapping[str, Job], job: Job) -> list[Release]:
     """Return the other jobs' releases whose devices a new release of `job` would get."""
+    own = list_gate_baselines(job.releases, job.targeting)
+    replaced = [
+        release
+        for other, release in _list_sample_releases(jobs, job)
+        if other.is_finished and not all(_is_replaced(other.job_id, release, item) for item in own)
+    ]
     targeting = job.targeting
     if not (targeting and targeting.entry_job and (entry := jobs.get(targeting.entry_job))):
-        return []
+        return replaced
     scopes = [structs.replace(targeting, locales=(item,)) for item in targeting.locales or ()]
-    return [
+    return replaced + [
         release
         for scope in scopes or [targeting]
         for job_id, release in _list_scope_releases(entry, jobs.values(), scope)
         if job_id != job.job_id
     ]
+
+
+def find_withdrawal_conflict(
+    jobs: Mapping[str, Job], job: Job, withdrawn: Release, history: History
+) -> str | None:
+    """Return why devices of `withdrawn` would keep its files although `job` gets `history`.
+
+    A release for other locales or apps is a separate decision. One that ranks lower is what the
+    devices return to, so of two jobs with the same files, one can always withdraw them.
+    """
+    last = get_last_release(history)
+    for other in jobs.values():
+        for release in _list_routed_releases(other) if other.job_id != job.job_id else ():
+            assert release.route
+            if release.route.entry_job == job.job_id:
+                is_sample = covers_targeting(release.route, withdrawn.targeting or job.targeting)
+                has_priority = is_sample and not _is_replaced(other.job_id, release, last)
+            else:
+                has_priority = bool(
+                    (route := withdrawn.route)
+                    and route.entry_job == release.route.entry_job
+                    and not are_disjoint(route, release.route)
+                    and covers_targeting(release.route, route)
+                    and (release.rank or 0) > (withdrawn.rank or 0)
+                )
+            if has_priority and release.has_same_files(withdrawn):
+                return (
+                    f"devices of release {withdrawn.number} would keep its files, which job "
+                    f"{other.job_id!r} serves as release {release.number}; withdraw that one first"
+                )
+    return None
 
 
 def is_routed(targeting: TargetingConfig, device_id: str, profile: DeviceProfile) -> bool:
@@ -77,26 +150,58 @@ def is_routed(targeting: TargetingConfig, device_id: str, profile: DeviceProfile
     return profile != DeviceProfile() and is_targeted(targeting, device_id, *fields)
 
 
-def _list_routes(jobs: Iterable[Job], entry_id: str) -> Iterator[tuple[Job, TargetingConfig]]:
-    for job in jobs:
-        if (targeting := job.targeting) and targeting.entry_job == entry_id and job.releases:
-            yield job, targeting
+def list_release_routes(job: Job) -> list[TargetingConfig]:
+    """Return the distinct routes of the releases that are not withdrawn."""
+    routes: list[TargetingConfig] = []
+    for release in get_ranked_releases(job):
+        if release.route and not release.is_withdrawn and release.route not in routes:
+            routes.append(release.route)
+    return routes
 
 
-def _is_routable(release: Release) -> bool:
-    """A release from before format 6 was created for the apps that name its job."""
-    return bool(release.model and release.provenance)
+def _select_routed_release(
+    job: Job, entry_id: str, device_id: str, highest_release: int, profile: DeviceProfile
+) -> Release | None:
+    routes = [
+        route
+        for route in list_release_routes(job)
+        if route.entry_job == entry_id and is_routed(route, device_id, profile)
+    ]
+    if not routes:
+        return None
+    own_highest = _get_own_highest(job, _compute_offset(job.job_id, job.salt), highest_release)
+    history = get_ranked_releases(job)
+    releases = list_device_releases(history, job.job_id, device_id, own_highest, profile)
+    return next((release for release in releases if release.route in routes), None)
 
 
-def _get_route_specificity(targeting: TargetingConfig, locale: str) -> int:
-    ranges = list_language_ranges(locale).intersection(targeting.locales or ())
-    return max(map(get_specificity, ranges), default=-1)
+def _list_routed_releases(job: Job) -> list[Release]:
+    return [item for item in list_reachable_releases(get_ranked_releases(job)) if item.route]
 
 
-def _rank_release(job: Job, release: Release, specificity: int) -> tuple[int, float, str]:
-    """A finished job and its successor can overlap. A withdrawal keeps their order."""
-    times = [item.unix_time or 0 for item in job.releases if item.has_same_files(release)]
-    return specificity, min(times), job.job_id
+def _list_sample_releases(jobs: Mapping[str, Job], entry: Job) -> Iterator[tuple[Job, Release]]:
+    """Yield the routed releases that only an arm, if anything, sets apart from those of `entry`."""
+    for job in jobs.values():
+        for release in _list_routed_releases(job):
+            route = release.route
+            is_own_route = route and route.entry_job == entry.job_id
+            if route and is_own_route and covers_targeting(route, entry.targeting):
+                yield job, release
+
+
+def _is_replaced(job_id: str, release: Release, entry_release: Release) -> bool:
+    return (
+        job_id in (entry_release.replaced_job_ids or ())
+        and (release.rank or 0) < (entry_release.rank or 0)
+        and get_conditions(release.route or None) in (None, entry_release.targeting)
+    )
+
+
+def _create_candidate(job: Job, release: Release, locale: str) -> _Candidate:
+    assert release.route
+    ranges = list_language_ranges(locale).intersection(release.route.locales or ())
+    specificity = max(map(get_specificity, ranges), default=-1)
+    return _Candidate(specificity, release.rank or 0, job.job_id, release.number, release)
 
 
 def _list_scope_releases(
@@ -107,49 +212,54 @@ def _list_scope_releases(
     `scope` has at most one locale.
     """
 
-    def list_releases(job: Job) -> list[Release]:
-        return [
-            item
-            for item in list_gate_baselines(job.releases, scope)
-            if item.model and not (item.targeting and are_disjoint(item.targeting, scope))
-        ]
+    def is_in_scope(release: Release) -> bool:
+        conditions = (item for item in (release.targeting, release.route) if item)
+        return bool(release.model) and not any(are_disjoint(item, scope) for item in conditions)
 
     [locale] = scope.locales or [UNDETERMINED_LOCALE]
+    own = list(filter(is_in_scope, list_gate_baselines(entry.releases, scope)))
     candidates = []
-    for job, targeting in _list_routes(jobs, entry.job_id):
-        specificity = _get_route_specificity(targeting, locale)
-        is_more_specific = targeting.locales and not 0 <= specificity <= get_specificity(locale)
-        if is_more_specific or are_disjoint(targeting, scope):
-            continue
-        for release in filter(_is_routable, list_releases(job)):
-            candidates.append((_rank_release(job, release, specificity), targeting, release))
-    preferred: list[tuple[TargetingConfig, Release]] = []
-    for (*_, job_id), targeting, release in sorted(candidates, key=lambda c: c[0], reverse=True):
-        if not any(_serves_all(*item, targeting) for item in preferred):
-            preferred.append((targeting, release))
+    for job in jobs:
+        for release in filter(is_in_scope, _list_routed_releases(job)):
+            candidate, route = _create_candidate(job, release, locale), release.route
+            assert route
+            is_narrower = route.locales and not 0 <= candidate.specificity <= get_specificity(
+                locale
+            )
+            is_replaced = own and all(_is_replaced(job.job_id, release, item) for item in own)
+            if route.entry_job == entry.job_id and not (is_narrower or is_replaced):
+                candidates.append(candidate)
+                if _serves_all(release, scope):
+                    break
+    preferred: list[Release] = []
+    for *_, job_id, _, release in sorted(candidates, reverse=True):
+        assert release.route
+        if not any(_serves_all(item, release.route) for item in preferred):
+            preferred.append(release)
             yield job_id, release
-        if _serves_all(targeting, release, scope):
+        if _serves_all(release, scope) and not any(_is_replaced(job_id, release, x) for x in own):
             return
-    yield from ((entry.job_id, release) for release in list_releases(entry))
+    yield from ((entry.job_id, release) for release in own)
 
 
-def _serves_all(route: TargetingConfig, release: Release, devices: TargetingConfig) -> bool:
-    has_arm = not route.arm or (route.experiment, route.arm) == (devices.experiment, devices.arm)
+def _serves_all(release: Release, devices: TargetingConfig) -> bool:
     is_complete = release.percentage == 100 and release.covers_devices(devices)
-    return has_arm and is_complete and covers_targeting(route, devices)
+    return is_complete and bool(release.route and covers_route(release.route, devices))
 
 
-def _select_job_release(
-    job: Job, offset: int, device_id: str, highest_release: int, profile: DeviceProfile
-) -> RoutedRelease:
-    last_number = get_last_release(job.releases).number
-    # The highest of the job's numbers, up to `_MAX_LAG` above the last, that the device may have.
-    limit = last_number + _MAX_LAG
+def _get_own_highest(job: Job, offset: int, highest_release: int) -> int:
+    """Return the highest number of `job` that a device may have, up to `_MAX_LAG` too high."""
+    limit = get_last_release(job.releases).number + _MAX_LAG
     own_highest = limit - (limit + offset - highest_release) % _NUMBER_MODULUS
-    own_highest = min(own_highest, highest_release - offset)
-    release = select_release(job.releases, job.job_id, device_id, own_highest, profile)
-    if own_highest > last_number:
+    return min(own_highest, highest_release - offset)
+
+
+def _number_release(job: Job, release: Release, offset: int, highest_release: int) -> RoutedRelease:
+    own_highest = _get_own_highest(job, offset, highest_release)
+    if own_highest > get_last_release(job.releases).number:
         return RoutedRelease(job.job_id, release, highest_release - own_highest + release.number)
+    if release.has_reused_number:
+        offset = _compute_offset(job.job_id, f"{job.salt}/reused")
     number = offset + release.number
     if number < highest_release:
         number = highest_release + (number - highest_release) % _NUMBER_MODULUS

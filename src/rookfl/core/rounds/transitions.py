@@ -7,6 +7,7 @@ from msgspec import UNSET, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.slots import Pacing
+from rookfl.core.legacy.stored_releases import upgrade_releases
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.records.rounds import Phase, Progress, Round, advance_round, get_next_cohort_size
@@ -100,6 +101,7 @@ def upgrade_job(job: Job) -> Job:
         job,
         config=upgrade_config(job.config),
         next_config=job.next_config and upgrade_config(job.next_config),
+        releases=upgrade_releases(job),
         invited_rounds=(),
     )
     if active := job.active_round:

@@ -148,6 +148,16 @@ def covers_targeting(conditions: TargetingConfig, targeting: TargetingConfig | N
     )
 
 
+def covers_route(route: TargetingConfig, inner: TargetingConfig) -> bool:
+    """Like `covers_targeting`, but the entry jobs and the arms count too."""
+    has_arm = route.arm is None or (
+        inner.arm is not None
+        and route.experiment == inner.experiment
+        and route.arm[0] <= inner.arm[0] < inner.arm[1] <= route.arm[1]
+    )
+    return route.entry_job == inner.entry_job and has_arm and covers_targeting(route, inner)
+
+
 def are_disjoint(first: TargetingConfig, second: TargetingConfig) -> bool:
     return _excludes_devices(first, second) or _excludes_devices(second, first)
 

@@ -220,6 +220,11 @@ async def test_clients_accept_only_signed_files(create_job, run_device):
         [event] = await run_device(job, proxy, **options)
     assert await asyncio.to_thread(Path(event["artifacts"]["vocabulary"]).read_bytes) == NEW_WORDS
     assert len(proxy.list_exchanges("download")) == 2
+    # An app update removes the key. The stored reply lacks the artifact `android`.
+    [stored] = await run_device(job, **options | {"fetch": "stored"})
+    assert stored["artifacts"] == event["artifacts"]
+    [stored] = await run_device(job, **options | {"fetch": "stored", "release_keys": keys[:1]})
+    assert stored == {"event": "stored", "number": 1}
 
 
 async def test_kotlin_keeps_a_release_until_all_new_files_are_stored(create_job, run_device):

@@ -137,6 +137,21 @@ async def test_flagged_release_is_neither_extended_nor_a_fallback(create_job):
     await delete_job(source)
 
 
+async def test_restore_of_an_earlier_release_returns_no_app_to_a_flagged_one(create_job, tmp_path):
+    job, other = await create_job(1, 1), await create_job(1, 1, {"a": [5, 5], "b": [5]})
+    await publish_version(job)
+    await release_model(job, job, 1)
+    await change_record(job, lambda record: flag_versions(record, 1, 1))
+    await job.operator.update_config(job.job_id, {"targeting": {"min_app_version": "3"}})
+    for source in (job, other):
+        await release_model(job, source, 0)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path, served_release=2)
+    replies = [await create_client(job, app_version=item).get_release() for item in "23"]
+    assert [reply.model and reply.model.version for reply in replies] == [None, 0]
+
+
 async def test_unreadable_job_prevents_no_withdrawal(create_cluster, transport):
     cluster = create_cluster(coordinator_count=1, aggregator_count=2)
     job, source = Job(cluster, transport), Job(cluster, transport)
@@ -211,7 +226,10 @@ async def test_stored_release_is_served_but_a_fallback_only_if_it_is_valid(creat
     history = await store_releases(job, (job, 0), (targeted, 0), (plain, 1))
     assert await fetch_row_count(create_client(job)) == (3, 2)
     await release_model(job, other, 0)
-    assert (await withdraw_release(job)).model == history[0].model
+    # The model without privacy is skipped. Every app had the targeted job's, and returns to it.
+    for expected in (history[1], history[0]):
+        fallback = await withdraw_release(job)
+        assert (fallback.model, fallback.targeting) == (expected.model, UNSET)
 
 
 async def test_untargeted_device_keeps_no_stored_release_with_weaker_privacy(create_job):
@@ -220,7 +238,8 @@ async def test_untargeted_device_keeps_no_stored_release_with_weaker_privacy(cre
     await publish_version(plain)
     await store_releases(job, (plain, 1))
     await release_model(job, job, 0)
-    assert await fetch_row_count(create_client(job, locale="fr", highest_release=1)) == (2, None)
+    client = create_client(job, locale="fr", highest_release=1)
+    assert await fetch_row_count(client) == (10**10, None)
 
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])

@@ -11,7 +11,7 @@ from rookfl.core.records import releases
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.releases import Release, ReleasedModel
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.release_routes import list_replaced_releases, route_release
+from rookfl.core.rounds.release_routes import assign_route, list_replaced_releases, route_release
 from rookfl.core.settings.targeting import DeviceProfile, TargetingConfig
 from tests.unit.aggregator.test_check_in_decision import RECORD
 
@@ -35,12 +35,13 @@ def create_job(job_id, **conditions):
 def add_release(job, unix_time, percentage=100, provenance=Provenance()):  # noqa: B008
     model = ReleasedModel(job.job_id, unix_time, f"{job.job_id}{unix_time}", 1)
     release = Release(0, model, unix_time, percentage, provenance=provenance)
+    if provenance:
+        release = assign_route({}, job, release, unix_time)
     return structs.replace(job, releases=releases.add_release(job.releases, release))
 
 
 def withdraw_release(job, unix_time):
-    fallback = next(iter(releases.list_fallbacks(job.releases)), None)
-    history = releases.withdraw_release(job.releases, job.releases[-1].number, unix_time, fallback)
+    history = releases.withdraw_release(job.releases, job.releases[-1].number, unix_time)
     return structs.replace(job, releases=history)
 
 

@@ -1,6 +1,7 @@
 """The rules that keep a model from devices that its job does not target, or protects less."""
 
 import contextlib
+import functools
 import itertools
 
 import pytest
@@ -12,6 +13,7 @@ from rookfl.core.records import releases
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.provenance import Provenance, extend_provenance, find_weaker_privacy
 from rookfl.core.records.releases import Release, ReleasedModel, ReleaseError
+from rookfl.core.rounds.release_routes import route_release
 from rookfl.core.settings.targeting import (
     DeviceProfile,
     TargetingConfig,
@@ -20,6 +22,7 @@ from rookfl.core.settings.targeting import (
     is_targeted,
     matches_profile,
 )
+from tests.unit.core.records.test_release_routes import create_job
 
 CONDITIONS = [
     [{}, *({"locales": item} for item in [("en",), ("en-US",), ("de", "en"), ("zh-Hant",)])],
@@ -89,12 +92,13 @@ def test_device_gets_no_untargeted_or_withdrawn_model_and_no_lower_number(comman
             elif name == "extend":
                 history = releases.extend_rollout(history, last.number, 100, "operator")
             else:
-                fallback = next(iter(releases.list_fallbacks(history)), None)
-                history = releases.withdraw_release(history, last.number, 0, fallback)
+                history = releases.withdraw_release(history, last.number, 0)
                 withdrawn_models.add(last.model)
         for (device_id, app_version), old in current.items():
             profile = DeviceProfile(app_version=app_version)
-            new = releases.select_release(history, "job", device_id, old.number, profile)
+            job = structs.replace(create_job("job"), releases=history)
+            _, new, number = route_release(job, [], device_id, old.number, profile)
+            new = structs.replace(new, number=number)
             assert new.number > old.number or (new.number, new.model) == (old.number, old.model)
             assert app_version >= (minimums.get(new.model) or "")
             assert new.model not in withdrawn_models
@@ -112,6 +116,20 @@ def test_untargeted_device_keeps_its_release_after_many_targeted_ones():
         history = releases.add_release(history, release)
         assert releases.select_release(history, "job", "a", 1, profile) == history[0]
     assert (history[0].number, len(history)) == (1, releases.MAX_RELEASE_COUNT)
+
+
+def test_release_that_would_displace_a_remaining_one_is_refused():
+    def add_release(history, version):
+        model = ReleasedModel("job", version, str(version), 1)
+        targeting = TargetingConfig(min_app_version=str(version))
+        release = Release(0, model, provenance=Provenance(), targeting=targeting)
+        return releases.add_release(history, release)
+
+    history = functools.reduce(add_release, range(1, releases.MAX_RELEASE_COUNT + 1), ())
+    with pytest.raises(ReleaseError, match=r"withdraw a remaining one first, such as release 1 "):
+        add_release(history, 17)
+    history = add_release(releases.withdraw_release(history, 1, 0), 17)
+    assert [item.number for item in history] == list(range(2, 18))
 
 
 @pytest.mark.parametrize("is_trained_securely", [False, True])

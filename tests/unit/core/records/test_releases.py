@@ -17,8 +17,7 @@ COMMANDS = strategies.tuples(
 
 
 def withdraw_release(history, number):
-    fallback = next(iter(releases.list_fallbacks(history)), None)
-    return releases.withdraw_release(history, number, 0, fallback)
+    return releases.withdraw_release(history, number, 0)
 
 
 def select_releases(history, device_count):
@@ -121,3 +120,11 @@ def test_replacement_keeps_the_gate_after_the_gated_release_leaves_the_history(i
             history = withdraw_release(history, staged.number)
         assert history[-1].evaluation_id == 7
     assert (history[-1].model, history[-1].evaluation_id) == (create_model(0), 7)
+
+
+@pytest.mark.parametrize(("percentage", "served_number"), [(100, 16), (50, 16), (50, 15)])
+def test_restore_of_a_full_history_drops_no_model(percentage, served_number):
+    history = create_history(*((version, 100) for version in range(1, 16)), (16, percentage))
+    restored = releases.restore_releases(history, 99, served_number, 0)
+    versions = {model.version for model in releases.list_pinned_models(restored)}
+    assert (len(restored), versions) == (16, set(range(1, served_number + 1)))

@@ -110,10 +110,13 @@ constructor(
     /**
      * Returns the last release that [fetchRelease] completed, without a request or a lock.
      *
-     * It checks each file's digest. If one is damaged or unknown, the release has no files.
+     * It checks each file's digest, and the signature against [DeviceOptions.releaseKeys]. If either
+     * fails, the release has no files.
      */
     fun getStoredRelease(): Release {
-        val reply = findStoredRelease() ?: return Release(readFetchedRelease(), null)
+        val reply =
+            findStoredRelease()?.takeIf { isStoredReleaseSigned(it, options.releaseKeys) }
+                ?: return Release(readFetchedRelease(), null)
         fun openFile(file: JSONObject) =
             PublishedModel(file.getLong("version"), getReleasedFile(file))
         val model = reply.optJSONObject("model")?.let(::openFile)

@@ -1,0 +1,339 @@
+"""Which phones a release and a withdrawal reach, on the virtual clock."""
+
+import asyncio
+import contextlib
+from unittest import mock
+
+import pytest
+from msgspec import UNSET, structs
+
+from rookfl.auth.signing_keys import ensure_signing_key, format_public_key, read_signing_key
+from rookfl.client.device.releases import _is_signed
+from rookfl.coordinator.releases.signing import ReleaseSigner
+from rookfl.core.formats import FORMAT_VERSION
+from rookfl.core.records.releases import Release
+from rookfl.core.rounds.guard import flag_versions
+from rookfl.protocol.errors import RefusalError, UnavailableError
+from rookfl.protocol.operator import NewRelease, Withdrawal
+from rookfl.storage.state import records
+from testkit.formats import downgrade_config
+from testkit.release_machine import Phone
+from tests.state_machine.dependent_jobs import delete_job
+from tests.state_machine.devices import JOB_ID
+from tests.state_machine.release_steps import VirtualOperator
+from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.schedule import PRIVATE_CONFIG
+
+GERMAN = {"entry_job": JOB_ID, "locales": ("de",)}
+
+
+class Steps(VirtualOperator):
+    """Each job that a test releases from has one model, so its ID names that model."""
+
+    def __init__(self, environment):
+        super().__init__(environment)
+        self.environment, self._names = environment, {None: None}
+
+    async def release(self, job_id, source_id=None, **options):
+        if source_id and source_id not in self._names.values():
+            await self.create_job(source_id)
+        job = await self.release_version(job_id, source_job_id=source_id, **options)
+        self._names[job.releases[-1].model.digest] = source_id or job_id
+
+    async def set_targeting(self, job_id, **targeting):
+        await self.update_config(job_id, {"targeting": targeting})
+
+    async def load_models(self, *phones):
+        """Run the app loop of docs/releases.md, and return the names of the loaded models."""
+        for phone in phones:
+            reply = await self.read_release(phone)
+            if reply.release > phone.saved_number:
+                phone.saved_number = reply.release
+                phone.loaded_digest = reply.model and reply.model.digest
+        return {self._names[phone.loaded_digest] for phone in phones}
+
+    async def change_record(self, job_id, change):
+        host = self.environment.get_hosts("coordinator")[0]
+
+        async def commit_change():
+            job, key = change(await host.view.read_job(job_id)), records.JOB_PREFIX + job_id
+            await host.view.commit(host.view.snapshot.get_expected(key), {key: job})
+
+        await host.process.spawn(commit_change())
+
+    async def store_format(self, job_id, format_version):
+        """Leave in the job's releases what that format stores, and wait for the upgrade."""
+
+        def convert_release(release):
+            if format_version == 5:
+                return Release(*structs.astuple(release)[:8])
+            return structs.replace(release, route=UNSET, rank=UNSET, replaced_job_ids=UNSET)
+
+        def convert_job(job):
+            config = downgrade_config(job.next_config or job.config, 6)
+            history = tuple(map(convert_release, job.releases))
+            return structs.replace(job, config=config, next_config=None, releases=history)
+
+        await self.change_record(job_id, convert_job)
+        await asyncio.sleep(5)
+        assert (await self.get_job(job_id)).format_version == FORMAT_VERSION
+
+    def list_events(self, job_id):
+        prefix = records.format_outbox_prefix(job_id)
+        values = sorted(x for x in self.environment.values.items() if x[0].startswith(prefix))
+        return [records.decode_record(value, dict)["type"] for _, value in values]
+
+
+def run_steps(check_steps):
+    run_scenario(lambda environment: check_steps(Steps(environment)))
+
+
+def create_phones(locale, app_version="2.0", count=20):
+    return [Phone(JOB_ID, f"phone-{index}", locale, app_version) for index in range(count)]
+
+
+@pytest.mark.parametrize("format_version", [6, FORMAT_VERSION])
+def test_training_targeting_changes_no_model(format_version):
+    async def check_steps(steps):
+        await steps.create_job("de", **GERMAN)
+        await steps.create_job("unrouted")
+        for job_id, source_id in [(JOB_ID, None), ("de", "german"), ("unrouted", None)]:
+            await steps.release(job_id, source_id)
+        if format_version < FORMAT_VERSION:
+            await steps.store_format("de", format_version)
+        await steps.set_targeting("unrouted", entry_job=JOB_ID, locales=["en"])
+        others = [*create_phones("nl", count=1), *create_phones("en", count=1)]
+        for targeting in [
+            {"locales": ["de", "nl"]},
+            {"experiment": "rate", "arm": [0, 50]},
+            {"excluded_app_versions": ["2.0"]},
+            {"entry_job": None},
+        ]:
+            await steps.set_targeting("de", **targeting)
+            assert await steps.load_models(*create_phones("de")) == {"german"}
+            assert await steps.load_models(*others) == {JOB_ID}
+
+    run_steps(check_steps)
+
+
+def test_phones_of_an_earlier_route_wait_for_its_unreadable_job():
+    async def check_steps(steps):
+        await steps.create_job("de", **GERMAN)
+        await steps.release("de")
+        await steps.set_targeting("de", locales=["fr"])
+        host = steps.environment.get_hosts("coordinator")[0]
+        await host.process.spawn(host.view.commit({}, {records.JOB_PREFIX + "de": "undecodable"}))
+        with pytest.raises(UnavailableError, match="job 'de' is blocked"):
+            await steps.load_models(*create_phones("de"))
+        assert await steps.load_models(*create_phones("en")) == {None}
+
+    run_steps(check_steps)
+
+
+def test_later_release_wins_whatever_the_clocks_and_its_files():
+    async def check_steps(steps):
+        phones = create_phones("de", count=1)
+        await steps.create_job("de", **GERMAN)
+        with contextlib.ExitStack() as stack:
+            for host in steps.environment.get_hosts("coordinator"):
+                unix_time = host.view.get_unix_time() + 86400
+                stack.enter_context(
+                    mock.patch.object(host.view, "get_unix_time", return_value=unix_time)
+                )
+            await steps.release("de")
+        await steps.stop_job("de")
+        await steps.create_job("de-2", **GERMAN)
+        await steps.release("de-2")
+        assert await steps.load_models(*phones) == {"de-2"}
+        await steps.withdraw_release("de-2", 1)
+        for job_id, source_id in [("de", "fix"), ("de-2", None), ("de", "fix")]:
+            await steps.release(job_id, source_id)
+            assert await steps.load_models(*phones) == {source_id or job_id}
+
+    run_steps(check_steps)
+
+
+def test_entry_job_replaces_and_withdraws_the_model_of_a_stopped_arm():
+    async def check_steps(steps):
+        phones = create_phones("en")
+        for job_id, arm in [("fast", (0, 40)), ("running", (40, 70))]:
+            await steps.create_job(job_id, entry_job=JOB_ID, experiment="rate", arm=arm)
+            await steps.release(job_id)
+        await steps.release(JOB_ID, "fast")
+        await steps.stop_job("fast")
+        with pytest.raises(RefusalError, match="job 'fast' serves as release 1; withdraw that"):
+            await steps.withdraw_release(JOB_ID, 1)
+        await steps.release(JOB_ID, "next")
+        assert await steps.load_models(*phones) == {"next", "running"}
+        for job_id, number in [(JOB_ID, 2), ("fast", 1), (JOB_ID, 3)]:
+            await steps.withdraw_release(job_id, number)
+        assert await steps.load_models(*phones) == {None, "running"}
+
+    run_steps(check_steps)
+
+
+def test_entry_job_of_a_stopped_route_is_deleted_only_after_the_withdrawal():
+    async def check_steps(steps):
+        await steps.create_job("de", **GERMAN)
+        await steps.release("de")
+        for job_id in ("de", JOB_ID):
+            await steps.stop_job(job_id)
+        with pytest.raises(RefusalError, match="job 'de' has releases for the apps that name"):
+            await delete_job(steps.environment, JOB_ID)
+        await steps.withdraw_release("de", 1)
+        await delete_job(steps.environment, JOB_ID)
+        await steps.create_job(JOB_ID, PRIVATE_CONFIG)
+        with pytest.raises(RefusalError, match=r"has \[privacy\], so job 'de'"):
+            await steps.release("de")
+        assert await steps.load_models(*create_phones("de")) == {None}
+
+    run_steps(check_steps)
+
+
+def test_changed_profile_gets_its_model_under_a_higher_number():
+    async def check_steps(steps):
+        [phone] = create_phones("de", count=1)
+        await steps.release(JOB_ID, "all")
+        await steps.set_targeting(JOB_ID, min_app_version="3")
+        await steps.release(JOB_ID)
+        await steps.release(JOB_ID, "withdrawn")
+        assert await steps.load_models(phone) == {"withdrawn"}
+        await steps.withdraw_release(JOB_ID, 3)
+        for phone.app_version, expected in [("2.0", "all"), ("3.0", JOB_ID), ("2.0", "all")]:
+            assert await steps.load_models(phone) == {expected}
+        await steps.withdraw_release(JOB_ID, 1)
+        assert await steps.load_models(phone) == {None}
+        assert steps.list_events(JOB_ID)[3:] == ["release.withdrawn"] * 2
+
+    run_steps(check_steps)
+
+
+def test_upgrade_replaces_a_model_that_a_phone_has_under_a_reused_number():
+    async def check_steps(steps):
+        await steps.release(JOB_ID, "all")
+        await steps.set_targeting(JOB_ID, min_app_version="3")
+        await steps.release(JOB_ID)
+        await steps.release(JOB_ID, "withdrawn")
+        history = (await steps.withdraw_release(JOB_ID, 3)).releases
+        # Release 0.6.0 gave app 2.0 the model of release 1 as number 4.
+        phone = Phone(JOB_ID, "phone", "de", "3.0", 4, history[0].model.digest)
+        await steps.store_format(JOB_ID, 6)
+        assert await steps.load_models(phone) == {JOB_ID}
+        assert len(steps.list_events(JOB_ID)) == 4
+
+    run_steps(check_steps)
+
+
+def test_withdrawal_returns_no_phone_to_a_flagged_release():
+    async def check_steps(steps):
+        await steps.release(JOB_ID, "flagged")
+        await steps.change_record("flagged", lambda job: flag_versions(job, 0, 0))
+        await steps.set_targeting(JOB_ID, excluded_app_versions=["2.0"])
+        await steps.release(JOB_ID)
+        await steps.stop_job("flagged")
+        with pytest.raises(RefusalError, match="or to other devices"):
+            await delete_job(steps.environment, "flagged")
+        await steps.release(JOB_ID, "withdrawn")
+        await steps.withdraw_release(JOB_ID, 3)
+        assert await steps.load_models(*create_phones("en", "2.0")) == {None}
+        assert await steps.load_models(*create_phones("en", "3.0")) == {JOB_ID}
+
+    run_steps(check_steps)
+
+
+def test_staged_release_routes_no_release_of_format_5():
+    async def check_steps(steps):
+        await steps.create_job("de", **GERMAN)
+        for job_id, source_id in [(JOB_ID, None), ("de", "stored")]:
+            await steps.release(job_id, source_id)
+        await steps.store_format("de", 5)
+        phones = create_phones("de")
+        await steps.release("de", percentage=30)
+        assert await steps.load_models(*phones) == {JOB_ID, "de"}
+        await steps.withdraw_release("de", 2)
+        assert await steps.load_models(*phones) == {JOB_ID}
+        assert await steps.load_models(Phone("de", "phone", "de", "2.0")) == {"stored"}
+
+    run_steps(check_steps)
+
+
+def test_release_of_format_5_keeps_its_phones_whatever_its_job_targets_now():
+    async def check_steps(steps):
+        await steps.release(JOB_ID, "trial")
+        await steps.store_format(JOB_ID, 5)
+        await steps.set_targeting("trial", locales=["en"])
+        await steps.release(JOB_ID)
+        await steps.withdraw_release(JOB_ID, 2)
+        assert await steps.load_models(*create_phones("en"), *create_phones("de")) == {"trial"}
+
+    run_steps(check_steps)
+
+
+@pytest.mark.parametrize("is_withdrawal", [False, True])
+@pytest.mark.parametrize("error", [None, UnavailableError("no answer")])
+def test_unread_version_record_fails_the_command(is_withdrawal, error):
+    async def check_steps(steps):
+        for source_id in ("first", "second"):
+            await steps.release(JOB_ID, source_id)
+        await steps.store_format(JOB_ID, 5)
+        await steps.set_targeting(JOB_ID, locales=["de"])
+        before = (await steps.get_job(JOB_ID)).releases
+        host = steps.environment.get_hosts("coordinator")[0]
+        commands, versions = host.service.releases, host.service.replicator.versions
+        read_version = versions.read_version
+
+        async def read_version_late(job, version):
+            if job.job_id != JOB_ID:
+                await asyncio.sleep(0 if error else 2.5)
+                if error:
+                    raise error
+            return await read_version(job, version)
+
+        def run_command():
+            if is_withdrawal:
+                command = commands.withdraw_release(JOB_ID, "key", Withdrawal(2), "operator")
+            else:
+                request = NewRelease(0, skip_gate=True)
+                command = commands.release_version(JOB_ID, "key", request, "operator")
+            return host.process.spawn(command)
+
+        with (
+            mock.patch.object(versions, "read_version", read_version_late),
+            pytest.raises(UnavailableError),
+        ):
+            await run_command()
+        assert (await steps.get_job(JOB_ID)).releases == before
+        await run_command()
+        expected = (
+            ("first", "release.withdrawn") if is_withdrawal else ("second", "release.created")
+        )
+        assert (*await steps.load_models(*create_phones("en")), steps.list_events(JOB_ID)[-1]) == (
+            expected
+        )
+
+    run_steps(check_steps)
+
+
+def test_served_releases_get_the_signature_of_a_new_key(tmp_path, monkeypatch):
+    keys = [None]
+    monkeypatch.setattr(ReleaseSigner, "read_key", mock.AsyncMock(side_effect=lambda: keys[-1]))
+
+    async def check_steps(steps):
+        async def is_signed(locale):
+            reply = await steps.read_release(Phone(JOB_ID, "phone", locale, "2.0"))
+            return reply.model and _is_signed(reply, [format_public_key(keys[-1])])
+
+        await steps.create_job("de", **GERMAN)
+        for job_id, source_id in [(JOB_ID, None), ("de", None), ("de", "withdrawn")]:
+            await steps.release(job_id, source_id)
+        for name in ("first", "second"):
+            ensure_signing_key(tmp_path / name)
+            keys.append(read_signing_key(tmp_path / name))
+            if name == "first":
+                await steps.withdraw_release("de", 2)
+                assert await is_signed("de")
+            await asyncio.sleep(3)
+            assert await is_signed("de") and await is_signed("en")
+        assert steps.list_events(JOB_ID) == ["release.created"]
+
+    run_steps(check_steps)
