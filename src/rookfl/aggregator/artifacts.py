@@ -1,5 +1,7 @@
 """Where an aggregator gets immutable files, and where devices get them (journal/interfaces.md)."""
 
+import weakref
+from dataclasses import dataclass
 from functools import lru_cache, partial
 
 from rookfl.aggregator.downloads.bucket import ArtifactBucket
@@ -14,6 +16,13 @@ from rookfl.storage.hedging import call_hedged
 from rookfl.storage.state.view import ClusterView
 
 _LOCATION_CACHE_SIZE = 1024
+
+
+@dataclass(frozen=True)
+class SharedFile:
+    """The bytes of all downloads of one digest. `bytes` itself supports no weak reference."""
+
+    content: bytes
 
 
 class ArtifactStore:
@@ -38,6 +47,12 @@ class ArtifactStore:
         self.bucket = ArtifactBucket(view, self.cdn, store_url) if store_url else None
         self.model_parts = ModelParts(view, transport)
         self.locate_file = lru_cache(_LOCATION_CACHE_SIZE)(self._locate_file)
+        # By digest. A slow download outlasts the entry of its file in a cache.
+        self._shared_files = weakref.WeakValueDictionary[str, SharedFile]()
+
+    def share_file(self, digest: str, content: bytes) -> SharedFile:
+        """While the result is referenced, no download or fetch of `digest` makes another copy."""
+        return self._shared_files.setdefault(digest, SharedFile(content))
 
     def describe_file(self, job_id: str, version: int, digest: str, size: int) -> ModelVersion:
         """Only a published version may be described to a device, because this reveals its key."""
@@ -58,11 +73,15 @@ class ArtifactStore:
         return self._view.node.url + path, cdn
 
     async def fetch_file(self, blob_id: BlobId, size: int = 0) -> bytes:
+        if file := self._shared_files.get(blob_id.digest):
+            return file.content
         sources = self._view.snapshot.get_coordinators()
         return await fetch_content(self._transport, sources, GetBlob(blob_id), size)
 
     async def fetch_shared_file(self, blob_id: BlobId, size: int) -> bytes:
         """For a model that all of a job's aggregators need at once, and relay to each other."""
+        if file := self._shared_files.get(blob_id.digest):
+            return file.content
         sources = self._view.snapshot.get_model_sources(blob_id.job_id, self._view.node)
         methods = [partial(fetch_content, self._transport, sources, GetBlob(blob_id), size)]
         if relays := self.model_parts.list_relays(blob_id, size):

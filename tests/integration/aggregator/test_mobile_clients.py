@@ -10,12 +10,13 @@ import socket
 from urllib.parse import urlsplit
 
 import numpy as np
+import psutil
 import pytest
 
 from rookfl.http_server.connections import MAX_COUNT_PER_DEVICE
 from rookfl.tensors import compute_digest
 from testkit.http_server import read_response
-from testkit.jobs import WAIT_TIMEOUT_SECONDS, encode_values, send_request
+from testkit.jobs import WAIT_TIMEOUT_SECONDS, Device, encode_values, send_request
 
 # Larger than the socket buffers, so a transfer lasts until the other side reads it.
 LARGE_MODEL = encode_values({"a": np.ones(2**21)})
@@ -152,6 +153,28 @@ async def test_concurrent_downloads_of_one_device_are_limited(create_job, send_h
         reader, _ = await send_head(device, "GET", url, {})
         assert (await read_response(reader, has_body=False))[0] == 200
     await assert_limit_is_reached(job, url.partition("/v1/")[0])
+
+
+async def test_slow_downloads_share_files_that_the_cache_has_evicted(
+    cluster, create_job, send_head
+):
+    # Jobs without rounds share a cache of 8 models, so in this order every download misses it.
+    models = [encode_values({"a": np.full(2**21, index + 0.5)}) for index in range(9)]
+    jobs = [await create_job(1, 1, model=model) for model in models]
+    name = cluster.aggregator_names[0]
+    process, sizes = psutil.Process(cluster.get_process_ids()[name]), []
+    for job in jobs:
+        await job.operator.pause_job(job.job_id)
+        await job.operator.release_version(job.job_id, 0, skip_gate=True)
+    for index in range(11):
+        for job, model in zip(jobs, models, strict=True):
+            url = f"{cluster.read_url(name)}/v1/jobs/{job.job_id}/models/{compute_digest(model)}"
+            reader, _ = await send_head(Device(job, f"{job.job_id}-{index}"), "GET", url, {})
+            assert (await read_response(reader, has_body=False))[0] == 200
+        sizes.append(process.memory_info().rss)
+    # A copy for each download would take 10 times the models' size.
+    assert sizes[-1] - sizes[0] < 2 * sum(map(len, models))
+    assert await reader.readexactly(len(model)) == model
 
 
 async def test_held_check_ins_of_one_device_are_limited_and_win_one_invitation(

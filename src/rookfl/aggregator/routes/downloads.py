@@ -1,9 +1,9 @@
 """The HTTP form of downloads and speed tests."""
 
-import functools
 import re
 from http import HTTPStatus
 
+from rookfl.aggregator.artifacts import SharedFile
 from rookfl.aggregator.downloads.cdn import FileId
 from rookfl.aggregator.routes.requests import Authenticator, Route
 from rookfl.aggregator.service import Aggregator
@@ -24,6 +24,7 @@ class DownloadRoutes:
         self._counters = aggregator.counters
         self._redirector = aggregator.check_ins.redirector
         self._models = aggregator.models
+        self._share_file = aggregator.artifacts.share_file
         self._hold_limit = create_hold_limit()
         self._authenticate_device = authenticate_device
         self.routes: list[Route] = [
@@ -46,7 +47,7 @@ class DownloadRoutes:
         self._redirector.check_download(job_id, device_id, request.path)
         with self._hold_limit:
             model = await self._models.load_published_model(job_id, digest)
-        return self._create_file_response(request, job_id, digest, model)
+        return self._create_file_response(request, job_id, digest, self._share_file(digest, model))
 
     async def _get_derived_file(
         self, request: Request, job_id: str, source: str, digest: str
@@ -55,7 +56,8 @@ class DownloadRoutes:
         self._redirector.check_download(job_id, device_id, request.path)
         with self._hold_limit:
             content = await self._models.differences.load_file(FileId(job_id, digest, source))
-        return self._create_file_response(request, job_id, digest, content)
+        file = self._share_file(digest, content)
+        return self._create_file_response(request, job_id, digest, file)
 
     async def _get_encrypted_file(self, request: Request, name: str) -> Response:
         with self._hold_limit:
@@ -64,8 +66,13 @@ class DownloadRoutes:
         return self._create_file_response(request, job_id, "encrypted", content)
 
     def _create_file_response(
-        self, request: Request, job_id: str, tag: str, model: bytes | memoryview
+        self, request: Request, job_id: str, tag: str, file: SharedFile | memoryview
     ) -> Response:
+        # The default argument keeps `file` referenced for as long as the response.
+        def count_download(_: object = file) -> None:
+            self._counters.count_download(job_id)
+
+        model = file.content if isinstance(file, SharedFile) else file
         headers = {
             "Accept-Ranges": "bytes",
             "Cache-Control": "public, max-age=31536000, immutable, no-transform",
@@ -77,7 +84,6 @@ class DownloadRoutes:
             return Response(HTTPStatus.NOT_MODIFIED, headers, b"")
         is_get = request.method == "GET"
         span = _parse_range(request, len(model), headers["ETag"]) if is_get else None
-        count_download = functools.partial(self._counters.count_download, job_id)
         if span is None:
             return Response(HTTPStatus.OK, headers, model, count_download)
         headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{len(model)}"
