@@ -180,7 +180,7 @@ def test_shard_that_restarts_after_its_close_accepts_no_update():
         await host.view.read()
         manager = host.service.shards
         key = next(iter(manager._shards))
-        manager.close_shard(CloseShard(*key))
+        manager.close_shard(CloseShard(*key, manager._shards[key][0].head.epoch))
         manager._shards.pop(key)[1].cancel()
         snapshot = await host.view.read()
 

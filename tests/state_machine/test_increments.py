@@ -127,7 +127,7 @@ def test_cancelled_close_request_keeps_the_uploads_of_the_last_increment(monkeyp
         upload_task = asyncio.create_task(upload_updates(environment, [device]))
         [(shard, _)] = [item for key, item in service.shards._shards.items() if key[0] == JOB_ID]
         await wait_until(lambda: shard.is_loaded and shard.count_updates()[0])
-        request = CloseShard(JOB_ID, head.round_id, head.index)
+        request = CloseShard(JOB_ID, head.round_id, head.index, head.epoch)
         close_task = asyncio.create_task(service.handle_peer_request(request))
         await is_copying.wait()
         assert close_task.cancel()
