@@ -73,6 +73,20 @@ async def test_recreated_job_shares_nothing_with_the_deleted_one(create_cluster,
     await wait_until(lambda: not old_directory.with_suffix(".1").exists())
 
 
+async def test_deletion_is_not_audited_for_the_jobs_that_it_unpins(create_job):
+    job, *sources = [await create_job(1, 1) for _ in range(5)]
+    for source in sources:
+        options = {"source_job_id": source.job_id, "percentage": 1, "skip_gate": True}
+        await publish_versions(source, 1)
+        await job.operator.release_version(job.job_id, 1, **options)
+        status = await job.operator.release_version(job.job_id, 0, skip_gate=True)
+    await job.operator.withdraw_release(job.job_id, status.releases[-1].number)
+    await delete_job(job)
+    for item in (job, *sources):
+        actions = [entry.action for entry in await job.operator.list_audit_entries(item.job_id)]
+        assert actions.count("job.delete") == (item is job)
+
+
 async def test_backup_undoes_a_prune_until_it_is_expired(create_job, tmp_path):
     job, directory = await create_job(1, 1), tmp_path / "backup"
     await publish_versions(job, 6)

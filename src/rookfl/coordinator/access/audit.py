@@ -81,7 +81,8 @@ class AuditedRequest:
             for prefix in (JOB_PREFIX, *_DECODERS)
             if key.startswith(prefix)
         ]
-        return min(subjects, key=lambda subject: subject[1] != self.job_id, default=None)
+        # A deletion first removes the references of other jobs, in transactions of their own.
+        return next((item for item in subjects if self.job_id in (None, item[1])), None)
 
     def _add_entry(
         self, writes: Transaction, snapshot: Snapshot, prefix: str, name: str
