@@ -11,6 +11,9 @@ from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 from rookfl.system.private_files import write_private_file
 from rookfl.system.serialization.config_files import ConfigError, read_secret
 
+# PEM allows text before the key. A coordinator does not take a key with this line for a rotation.
+FIRST_KEY_HEADER = "Generated for a cluster that has no release key yet."
+
 
 def create_signing_key() -> str:
     return encode_private_key(Ed25519PrivateKey.generate())

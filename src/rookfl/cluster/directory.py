@@ -16,7 +16,7 @@ from rookfl.auth.secret_files import (
     Secret,
     load_key_ring,
 )
-from rookfl.auth.signing_keys import create_signing_key
+from rookfl.cluster.release_key_files import ReleaseKeyFiles
 from rookfl.core.records.identifiers import Role
 from rookfl.core.settings.base import Settings
 from rookfl.node.config import AggregatorConfig, CoordinatorConfig, NodeConfig, NodeName
@@ -62,6 +62,12 @@ class ClusterDirectory:
         self.process_names = self.key_holder_names + self.node_names
         self.secrets_directory = self.directory / SECRETS_DIRECTORY
         self.ca_file = self.directory / CA_FILE if (directory / CA_FILE).exists() else None
+
+    @property
+    def release_key_files(self) -> ReleaseKeyFiles:
+        path = Path(SECRETS_DIRECTORY, RELEASE_KEY_FILE)
+        copies = [self.directory / name / path for name in self.coordinator_names]
+        return ReleaseKeyFiles(self.directory / path, copies)
 
     @property
     def device_urls(self) -> list[str]:
@@ -144,6 +150,7 @@ class ClusterDirectory:
 
     def check_secrets(self) -> None:
         """Raise `ConfigError` if a node's directory knows of a rotation that an original lacks."""
+        self.release_key_files.check_copies()
         for name in self.node_names:
             target = self.directory / name / SECRETS_DIRECTORY
             for file_name in (*Secret, *map(get_holder_token_name, self.key_holder_names)):
@@ -166,16 +173,11 @@ class ClusterDirectory:
                 )
 
     def ensure_release_key(self) -> None:
-        """A cluster from before 0.6.0 has none. Apps pin it, so no existing copy is replaced."""
-        directories = [self.directory, *(self.directory / name for name in self.coordinator_names)]
-        paths = [directory / SECRETS_DIRECTORY / RELEASE_KEY_FILE for directory in directories]
-        for path in paths:
-            if not path.exists():
-                source = next(filter(Path.exists, paths), None)
-                write_private_file(path, read_secret(source) if source else create_signing_key())
+        self.release_key_files.add_missing_files()
 
     def copy_secrets_to_nodes(self) -> None:
         """Give each node's directory the current secrets of its role, and the trusted CAs."""
+        self.release_key_files.write_copies()
         for name in self.node_names:
             target = self.directory / name / SECRETS_DIRECTORY
             role: Role = "coordinator" if name in self.coordinator_names else "aggregator"
@@ -190,8 +192,6 @@ class ClusterDirectory:
             if role == "aggregator":
                 cluster_key = read_secret(self.secrets_directory / CLUSTER_KEY_FILE)
                 write_private_file(target / CLUSTER_KEY_FILE, cluster_key)
-            elif (key_file := self.secrets_directory / RELEASE_KEY_FILE).exists():
-                write_private_file(target / RELEASE_KEY_FILE, read_secret(key_file))
             if self.ca_file:
                 write_private_file(target / CA_FILE, self.read_ca_text())
                 extend_history(target / CA_FILE, read_history(self.ca_file))

@@ -14,7 +14,8 @@ from urllib.parse import urlsplit
 import tomli_w
 
 from rookfl.auth.certificates import CertificateAuthority, read_hosts
-from rookfl.auth.secret_files import CLUSTER_KEY_FILE, Secret
+from rookfl.auth.secret_files import CLUSTER_KEY_FILE, RELEASE_KEY_FILE, Secret
+from rookfl.auth.signing_keys import create_signing_key
 from rookfl.cluster.directory import (
     AUTHORITY_KEY_FILE,
     CA_FILE,
@@ -275,6 +276,7 @@ def _get_fixed_values(table: Mapping[str, Any]) -> dict[str, object]:
 def _create_secrets(directory: Path, use_tls: bool) -> None:
     for name in (CLUSTER_KEY_FILE, *Secret):
         write_private_file(directory / SECRETS_DIRECTORY / name, secrets.token_hex(32))
+    write_private_file(directory / SECRETS_DIRECTORY / RELEASE_KEY_FILE, create_signing_key())
     if use_tls:
         authority = CertificateAuthority.create()
         write_private_file(directory / AUTHORITY_KEY_FILE, authority.encode_key())
