@@ -35,3 +35,25 @@ An operator's command compares all three as before, since it is rare and may rea
   bit away, such as `job-1` for `job-0`, so an intact database would have lost its last release.
 
 A job of format 5 stays one value, which d4def0b reads, until `upgrade_job`. A backup has one value in every format.
+
+## Room for rounds and withdrawals
+
+The three records shared 128 KiB, and every part could take all of it. [211 routes filled an entry job](bugs/routes-overflow-entry-job.md), which then could neither publish nor withdraw.
+Storing each release's route made that nearer. These were compared by reasoning:
+
+| Option | Why not |
+|---|---|
+| Refuse a command that leaves under some reserve of the shared 128 KiB | Routes would still take the room of releases, and the reserve for 16 releases would refuse portfolios that 0.6.0 runs. |
+| Drop the oldest releases when the record is full | A withdrawal would silently lose its fallback. |
+| A fourth record for the routes | Rounds would rewrite fewer bytes, but the salvage and the rolling upgrade would need a second layout. |
+| **256 KiB for each record, and a named limit for each part that a command can grow** | Chosen. Every set of routes that 0.6.0 could store still fits. |
+
+| Part | Limit | Record |
+|---|---|---|
+| The copies of the routed jobs' targeting | 128 KiB | Round, with two configurations of 16 KiB and 16 ended rounds |
+| One release | 12 KiB | Release, 16 times. A withdrawal only copies one, so it is never refused. |
+| The versions that other jobs need | 48 KiB | Release |
+| A job's targeting | 4 KiB | A release has two copies, so without this limit a valid job could be unable to release |
+
+A job at all limits takes about 0.95 MB with its copies, in a transaction of 1.5 MB. So a deletion now rewrites one dependent job per transaction instead of three,
+and a value that is compared by its revision no longer counts toward a transaction's size. A page of a full scan has half as many keys.

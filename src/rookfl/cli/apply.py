@@ -38,11 +38,13 @@ async def apply_portfolio(
         steps = await client.plan_portfolio(configs)
         new_jobs = {step.job_id: jobs[step.job_id] for step in steps if step.is_new}
         # Only the plan tells which jobs are new. The files of the others may be deleted.
-        if files := _read_vocabularies(portfolio_file, new_jobs):
-            await client.plan_portfolio(configs, files)
+        files = _read_vocabularies(portfolio_file, new_jobs)
+        models = _read_models(portfolio_file, new_jobs) if new_jobs else {}
+        if files or models:
+            model_sizes = {job_id: len(content) for job_id, content in models.items()}
+            await client.plan_portfolio(configs, files, model_sizes)
     except RefusalError as error:
         raise CommandError(f"{portfolio_file}: {error.message}") from error
-    models = _read_models(portfolio_file, new_jobs) if new_jobs else {}
     status = None
     for step in steps:
         if step.is_new and not is_dry_run:

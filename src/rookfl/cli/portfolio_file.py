@@ -10,7 +10,7 @@ from rookfl.core.config import JobConfig, merge_tables
 from rookfl.core.settings.base import Settings
 from rookfl.core.settings.targeting import JOB_ID_PATTERN
 from rookfl.protocol.evaluations import FILE_JOB_PATTERN
-from rookfl.protocol.job_config import convert_job_config
+from rookfl.protocol.job_config import convert_job_config, infer_optimizer_kind
 from rookfl.protocol.portfolio import MAX_JOB_COUNT
 from rookfl.system.serialization.config_files import (
     ConfigError,
@@ -20,6 +20,8 @@ from rookfl.system.serialization.config_files import (
 )
 
 _MODEL_KEY = "initial_model"
+# Each decides a job's version 0, so a job has one of them.
+_START_KEYS = {_MODEL_KEY, "source", "query"}
 
 
 class _PortfolioFile(Settings, frozen=True):
@@ -52,15 +54,14 @@ def read_portfolio(path: Path) -> dict[str, PortfolioJob]:
 
 def _merge_defaults(defaults: dict[str, Any], job_id: str, table: dict[str, Any]) -> dict[str, Any]:
     omitted: dict[str, Any] = {}
-    if table.keys() & {_MODEL_KEY, "source"}:
-        omitted |= {key: None for key in (_MODEL_KEY, "source") if key not in table}
+    if table.keys() & _START_KEYS:
+        omitted |= dict.fromkeys(_START_KEYS - table.keys())
     if _get_value(defaults, "targeting", "entry_job") == job_id:
         has_other_keys = len(defaults["targeting"]) > 1
         omitted["targeting"] = {"entry_job": None} if has_other_keys else None
-    if _get_value(table, "optimizer", "kind") not in (
-        None,
-        _get_value(defaults, "optimizer", "kind"),
-    ):
+    kind, optimizer = _get_value(table, "optimizer", "kind"), defaults.get("optimizer")
+    is_private = "privacy" in defaults | table
+    if kind and isinstance(optimizer, dict) and kind != infer_optimizer_kind(optimizer, is_private):
         # The keys of one optimizer mean nothing to another.
         omitted["optimizer"] = None
     return merge_tables(merge_tables(defaults, omitted), table)
@@ -78,6 +79,7 @@ def _convert_job(path: Path, job_id: str, table: dict[str, Any]) -> PortfolioJob
         except (TypeError, ValueError, RuntimeError) as error:
             raise ConfigError(f"{source}: {_MODEL_KEY}: {error}") from error
     config = convert_job_config(table, source)
-    if model_file and config.source:
-        raise ConfigError(f"{source}: expected either {_MODEL_KEY} or source, but not both")
+    if model_file and (config.source or config.query):
+        key = "source" if config.source else "query"
+        raise ConfigError(f"{source}: expected either {_MODEL_KEY} or {key}, but not both")
     return PortfolioJob(config, model_file, "averaged_tensors" in table)

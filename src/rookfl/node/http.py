@@ -29,6 +29,7 @@ from rookfl.protocol.errors import (
     ProtocolError,
     RefusalError,
 )
+from rookfl.storage.state.records import OversizedRecordError
 
 # A client that is still writing sees a reset, not the refusal, unless its body is read to the end.
 _LINGER_SECONDS = 120.0
@@ -69,6 +70,8 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
         return await handler(request)
     except ProtocolError as caught:
         error = caught
+    except OversizedRecordError as caught:
+        error = RefusalError(ErrorCode.OVERSIZED_BODY, str(caught))
     except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
         error = RefusalError(ErrorCode.NOT_FOUND, f"no route for {request.method} on this path")
     except web.HTTPRequestEntityTooLarge as caught:

@@ -14,10 +14,15 @@ def convert_job_config(table: dict[str, Any], source: str = "config") -> JobConf
     """Like `convert_config`. An `optimizer` table may omit `kind`."""
     table = {k: value for k, value in table.items() if k not in MANAGED_KEYS}
     if isinstance(optimizer := table.get("optimizer"), dict):
-        # Job files for release 0.3.0 omit `kind` also beside keys that only `whitened` has.
-        is_whitened = table.get("privacy") or optimizer.keys() & {"fine_tune", "adaptive_rate"}
-        table["optimizer"] = {"kind": "whitened" if is_whitened else "adaptive"} | optimizer
+        kind = infer_optimizer_kind(optimizer, bool(table.get("privacy")))
+        table["optimizer"] = {"kind": kind} | optimizer
     return convert_config(table, JobConfig, source)
+
+
+def infer_optimizer_kind(optimizer: Mapping[str, Any], is_private: bool) -> object:
+    # Job files for release 0.3.0 omit `kind` also beside keys that only `whitened` has.
+    is_whitened = is_private or optimizer.keys() & {"fine_tune", "adaptive_rate"}
+    return optimizer.get("kind", "whitened" if is_whitened else "adaptive")
 
 
 def change_job_config(

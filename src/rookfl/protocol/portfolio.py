@@ -1,8 +1,8 @@
 """The comparison of several jobs' requested settings with the cluster (docs/portfolios.md)."""
 
-from typing import Any
+from typing import Annotated, Any
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 from rookfl.core.settings.base import Settings
 
@@ -18,6 +18,8 @@ class Portfolio(Settings, frozen=True, omit_defaults=True):
     jobs: dict[str, dict[str, Any]]
     # By the path in a new job's `source`. The vocabulary of a job without them is not checked.
     files: dict[str, bytes] = field(default_factory=dict)
+    # By the ID of a new job with an initial model: its bytes, for which the disks must have room.
+    model_sizes: dict[str, Annotated[int, Meta(ge=0)]] = field(default_factory=dict)
 
 
 class JobChange(Struct, frozen=True):

@@ -3,13 +3,19 @@
 import json
 import re
 import secrets
+import string
 from pathlib import Path
 
 import pytest
+import tomli_w
 
+from rookfl.core.config import MANAGED_KEYS
+from rookfl.core.settings.targeting import TargetingConfig
+from rookfl.protocol.job_config import export_table
 from testkit.clusters import create_operator
 from testkit.deployment import run_rookfl
-from testkit.jobs import INITIAL_MODEL, encode_values
+from testkit.jobs import INITIAL_MODEL, Job, create_config, encode_values
+from testkit.regressions import run_rounds
 
 GUIDE = Path(__file__).parents[3] / "docs/portfolios.md"
 
@@ -35,6 +41,15 @@ class Portfolio:
             for job in await self.operator.list_jobs()
             if job.job_id.startswith(self.prefix)
         }
+
+
+def remove_unset(table):
+    """TOML has no null."""
+    return {
+        key: remove_unset(value) if isinstance(value, dict) else value
+        for key, value in table.items()
+        if value is not None and key not in MANAGED_KEYS
+    }
 
 
 @pytest.fixture
@@ -116,3 +131,49 @@ async def test_invalid_last_job_changes_nothing(portfolio):
     ]:
         assert expected in await portfolio.apply_text(text, expected_code=1)
         assert await portfolio.read_configs() == configs
+
+
+async def test_job_starts_from_a_version_that_the_same_file_prunes(portfolio, transport):
+    job = Job(portfolio.cluster, transport)
+    job.job_id = portfolio.prefix + "old"
+    config = create_config(
+        1,
+        1,
+        verifiable_version_count=1,
+        targeting=TargetingConfig(experiment=job.job_id, arm=(0, 100)),
+    )
+    await job.create(config)
+    await run_rounds(job, 8)
+    await job.operator.pause_job(job.job_id)
+    table = remove_unset(export_table(config)) | {
+        "retention": {"recent_version_count": 4, "versions_per_doubling": 0}
+    }
+    trial = {"source": {"job_id": job.job_id, "version": 1}}
+
+    # The new job needs the arm that the pruning update gives up, so no order works.
+    arms = {"arm": [0, 50]}, {"arm": [50, 100]}
+    jobs = {
+        "@old": table | {"targeting": table["targeting"] | arms[0]},
+        "@trial": trial | {"targeting": table["targeting"] | arms[1]},
+    }
+    output = await portfolio.apply_text(tomli_w.dumps({"jobs": jobs}), expected_code=1)
+    assert "would delete version 1 before job 'trial' can start from it" in output
+    assert await portfolio.read_configs() == {"old": config}
+
+    await portfolio.apply_text(tomli_w.dumps({"jobs": {"@old": table, "@trial": trial}}))
+    created = await portfolio.operator.get_job(portfolio.prefix + "trial")
+    source = await portfolio.operator.get_version(job.job_id, 1)
+    assert created.latest.model_digest == source.model_digest
+    assert (await portfolio.operator.get_job(job.job_id)).first_model_version > 1
+
+
+async def test_routes_that_overflow_the_entry_job_are_refused_before_any_write(portfolio):
+    versions = [f"{index}.{'0' * 55}" for index in range(60)]
+    defaults = {"initial_model": "model.safetensors"}
+    defaults["targeting"] = {"entry_job": "@keyboard", "excluded_app_versions": versions}
+    locales = [f"q{first}{second}" for first in "ab" for second in string.ascii_lowercase]
+    jobs = {f"@{name}": {"targeting": {"locales": [name]}} for name in locales}
+    text = tomli_w.dumps({"defaults": defaults, "jobs": {"@keyboard": {}, **jobs}})
+    output = await portfolio.apply_text(text, expected_code=1)
+    assert "routed jobs' targeting of job 'keyboard'" in output and "limit is 131072" in output
+    assert await portfolio.read_configs() == {}

@@ -12,6 +12,9 @@ from rookfl.core.config import JobConfig
 from rookfl.protocol.job_config import change_job_config, compute_changes, convert_job_config
 from rookfl.system.serialization.config_files import ConfigError
 
+PRIVACY_TEXT = "privacy = {epsilon = 5, delta = 1e-8, round_count = 100}"
+QUERY_TEXT = 'query = {kind = "heavy-hitters", epsilon = 4, delta = 1e-8}'
+
 
 def read_text(tmp_path, text):
     (tmp_path / "portfolio.toml").write_text(text)
@@ -50,8 +53,32 @@ def test_job_overrides_the_defaults_key_by_key(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("default_text", "job_text", "expected_rate"),
+    [
+        ("", 'optimizer.kind = "adaptive"', 0.2),
+        ("optimizer.fine_tune = true", 'optimizer.kind = "whitened"', 0.2),
+        ("", f'optimizer.kind = "whitened"\n{PRIVACY_TEXT}', 0.2),
+        (PRIVACY_TEXT, 'optimizer.kind = "whitened"', 0.2),
+        ("", 'optimizer.kind = "adam"', 0.03),
+    ],
+)
+def test_job_that_names_the_implied_optimizer_keeps_the_default_keys(
+    tmp_path, default_text, job_text, expected_rate
+):
+    text = f"[defaults]\noptimizer.learning_rate = 0.2\n{default_text}\n[jobs.a]\n{job_text}"
+    assert read_text(tmp_path, text)["a"].config.optimizer.learning_rate == expected_rate
+
+
+@pytest.mark.parametrize("start", ['initial_model = "m"', 'source = {job_id = "b", version = 0}'])
+def test_query_inherits_no_model(tmp_path, start):
+    jobs = read_text(tmp_path, f"[defaults]\n{start}\n[jobs.a]\n{QUERY_TEXT}")
+    assert (jobs["a"].model_file, jobs["a"].config.source) == (None, None)
+
+
+@pytest.mark.parametrize(
     ("text", "expected"),
     [
+        (f'[jobs.a]\ninitial_model = "m"\n{QUERY_TEXT}', "initial_model or query, but not both"),
         ("", "missing required field `jobs`"),
         ("[jobs]", "jobs has 0 tables"),
         ("[default]\n[jobs.a]", "unknown field `default`"),

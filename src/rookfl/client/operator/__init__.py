@@ -75,14 +75,18 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         return await self._send_command("PATCH", wire.CONFIG_PATH, job_id, changes)
 
     async def plan_portfolio(
-        self, configs: Mapping[str, JobConfig], files: Mapping[str, bytes] | None = None
+        self,
+        configs: Mapping[str, JobConfig],
+        files: Mapping[str, bytes] | None = None,
+        model_sizes: Mapping[str, int] | None = None,
     ) -> list[JobChange]:
         """Return the steps that give each job its settings, in a valid order. Changes nothing.
 
         `files` has the new jobs' vocabulary files to check, by their paths in `source`.
+        `model_sizes` has the bytes of their initial models, by job ID.
         """
         tables = {job_id: export_fields(config) for job_id, config in configs.items()}
-        body = encode_request(Portfolio(tables, dict(files or {})))
+        body = encode_request(Portfolio(tables, dict(files or {}), dict(model_sizes or {})))
         headers = {"Content-Type": "application/json"}
         return await self._client.fetch_message(
             "POST", PLAN_PATH, list[JobChange], self._retry_timeout_seconds, headers, body

@@ -52,7 +52,7 @@ from rookfl.core.versions.rollback import derive_rollback
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state import records
 from rookfl.storage.state.fleet_summaries import FleetSummary, encode_summary
-from rookfl.storage.state.tombstones import read_tombstone
+from rookfl.storage.state.tombstones import Tombstone, read_tombstone
 from rookfl.storage.state.versions import format_record_key
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import (
@@ -112,20 +112,11 @@ class JobCommands:
         if reason := snapshot.unreadable_jobs.get(job_id):
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists, but {reason}")
         if job_id not in snapshot.jobs:
-            check_new_job(config)
-            check_upgraded(snapshot)
-            if reason := self._replicator.find_disk_shortage(config, publication.record.model_size):
-                raise UnavailableError(reason)
+            model_size = publication.record.model_size
+            tombstone, expected = await self.check_creation(job_id, config, model_size)
             record = await asyncio.to_thread(
                 set_initial_spacing, publication.record, publication.blobs
             )
-            tombstone, expected = await read_tombstone(self._view.store, job_id)
-            if config.query and tombstone.last_version:
-                raise RefusalError(
-                    ErrorCode.JOB_EXISTS,
-                    f"a deleted job has spent the privacy budget of the ID {job_id!r}, which is "
-                    "never refunded; create the query with another name",
-                )
             now = self._view.clock.get_time()
             record = transitions.set_publication_time(record, self._view.get_unix_time())
             job = transitions.create_job(job_id, secrets.token_hex(16), config, record, now)
@@ -169,6 +160,23 @@ class JobCommands:
         if (await self._replicator.versions.read_version(job, 0)).model_digest != digest:
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists with another model")
         check_live_settings(job, config)
+
+    async def check_creation(
+        self, job_id: str, config: JobConfig, model_size: int
+    ) -> tuple[Tombstone, dict[str, bytes | None]]:
+        """Run the checks that only a new job must pass, and return `read_tombstone`'s result."""
+        check_new_job(config)
+        check_upgraded(self._view.snapshot)
+        if reason := self._replicator.find_disk_shortage(config, model_size):
+            raise UnavailableError(reason)
+        tombstone, expected = await read_tombstone(self._view.store, job_id)
+        if config.query and tombstone.last_version:
+            raise RefusalError(
+                ErrorCode.JOB_EXISTS,
+                f"a deleted job has spent the privacy budget of the ID {job_id!r}, which is "
+                "never refunded; create the query with another name",
+            )
+        return tombstone, expected
 
     async def set_state(
         self, job_id: str, key: str, state: Literal["running", "paused", "stopped"]

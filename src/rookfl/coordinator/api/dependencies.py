@@ -9,6 +9,7 @@ import secrets
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
+from rookfl.coordinator.api.record_sizes import check_record_growth
 from rookfl.coordinator.api.targeting import (
     check_entry_job,
     check_reservation,
@@ -26,8 +27,8 @@ from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
 _FENCE_KEY = "targeting/fence"
-# A record of up to 128 KiB is compared, written and logged, in a transaction of up to 1.5 MiB.
-_JOBS_PER_TRANSACTION = 3
+# Two of its records, of up to 256 KiB each, are written twice, in a transaction of up to 1.5 MiB.
+_JOBS_PER_TRANSACTION = 1
 
 
 class RelatedWrites(NamedTuple):
@@ -46,40 +47,74 @@ async def prepare_job_write(
     later_job_ids: Collection[str] = (),
 ) -> RelatedWrites:
     """Check what `job` newly depends on. The caller has derived `job` from `view.snapshot`."""
-    if not (before or is_restore or job.job_id in view.snapshot.jobs):
-        view.snapshot.check_readable_jobs("a new job")
-        _check_job_id(view.snapshot.jobs.values(), job.job_id)
-    initial_snapshot, added = view.snapshot, _list_required(job)
-    if before:
-        # An earlier release is pinned already, so nothing can refuse the withdrawal that serves it.
-        pinned = list_pinned_models(before.releases)
-        known = {Dependency("served_release", model.job_id, model.version) for model in pinned}
-        added = [item for item in added if item not in known.union(_list_required(before))]
-    reservation = get_reservation(job)
-    is_reserving = reservation is not None and reservation != get_reservation(before)
-    if not (added or is_reserving or (before is None and list_protections(job))):
-        sources = dependencies.list_changed_sources(initial_snapshot.jobs, job)
-        return _write_jobs(initial_snapshot, sources)
-    snapshot, fence = await read_fenced_snapshot(view)
-    if (
-        before is None
-        or is_reserving
-        or any(item.job_id in snapshot.unreadable_jobs for item in added)
-    ):
-        snapshot.check_readable_jobs("a new job, arm, route or dependency")
-    for dependency in added:
-        if dependency.job_id in later_job_ids:
-            continue
-        if dependency.version is not None:
-            _check_model(initial_snapshot.jobs, snapshot.jobs, job, dependency)
-        elif not is_restore:
-            # An entry job that serves this job's version is restored after it.
-            check_entry_job(snapshot.jobs, job, dependency.job_id)
-    check_routed_privacy(snapshot.jobs, job)
-    if is_reserving:
-        check_reservation(snapshot.jobs, job)
-    writes = _write_jobs(snapshot, dependencies.list_changed_sources(snapshot.jobs, job))
+    write = _JobWrite(before, job, is_restore, later_job_ids)
+    snapshot = initial_snapshot = view.snapshot
+    fence = RelatedWrites({}, {})
+    if not (before or is_restore or job.job_id in snapshot.jobs):
+        snapshot.check_readable_jobs("a new job")
+    if write.changes_relations:
+        snapshot, fence = await read_fenced_snapshot(view)
+        has_unreadable = any(item.job_id in snapshot.unreadable_jobs for item in write.added)
+        if before is None or write.is_reserving or has_unreadable:
+            snapshot.check_readable_jobs("a new job, arm, route or dependency")
+    writes = _write_jobs(snapshot, write.list_changed_sources(initial_snapshot.jobs, snapshot.jobs))
     return RelatedWrites(writes.expected | fence.expected, writes.puts | fence.puts)
+
+
+def simulate_job_write(jobs: Mapping[str, Job], job: Job) -> list[Job]:
+    """Run the checks of `prepare_job_write` on `jobs`, and return the jobs that it changes."""
+    return [job, *_JobWrite(jobs.get(job.job_id), job).list_changed_sources(jobs, jobs)]
+
+
+class _JobWrite:
+    def __init__(
+        self,
+        before: Job | None,
+        job: Job,
+        is_restore: bool = False,
+        later_job_ids: Collection[str] = (),
+    ) -> None:
+        self._before, self._job = before, job
+        self._is_restore, self._later_job_ids = is_restore, later_job_ids
+        # An earlier release is pinned already, so nothing can refuse the withdrawal that serves it.
+        pinned = list_pinned_models(before.releases) if before else ()
+        known = {Dependency("served_release", model.job_id, model.version) for model in pinned}
+        known.update(_list_required(before) if before else ())
+        self.added = [item for item in _list_required(job) if item not in known]
+        reservation = get_reservation(job)
+        self.is_reserving = reservation is not None and reservation != get_reservation(before)
+        is_new_protection = before is None and list_protections(job)
+        self.changes_relations = bool(self.added or self.is_reserving or is_new_protection)
+
+    def list_changed_sources(
+        self, initial_jobs: Mapping[str, Job], jobs: Mapping[str, Job]
+    ) -> list[Job]:
+        """Raises `RefusalError` for a conflict. The job was derived from `initial_jobs`."""
+        job = self._job
+        if not (self._before or self._is_restore or job.job_id in jobs):
+            _check_job_id(jobs.values(), job.job_id)
+        if self.changes_relations:
+            self._check_relations(initial_jobs, jobs)
+        sources = dependencies.list_changed_sources(jobs, job)
+        # A backup may be from a release that had other limits.
+        if not self._is_restore:
+            check_record_growth(self._before, job)
+            for source in sources:
+                check_record_growth(jobs[source.job_id], source)
+        return sources
+
+    def _check_relations(self, initial_jobs: Mapping[str, Job], jobs: Mapping[str, Job]) -> None:
+        for dependency in self.added:
+            if dependency.job_id in self._later_job_ids:
+                continue
+            if dependency.version is not None:
+                _check_model(initial_jobs, jobs, self._job, dependency)
+            elif not self._is_restore:
+                # An entry job that serves this job's version is restored after it.
+                check_entry_job(jobs, self._job, dependency.job_id)
+        check_routed_privacy(jobs, self._job)
+        if self.is_reserving:
+            check_reservation(jobs, self._job)
 
 
 def prepare_job_deletion(

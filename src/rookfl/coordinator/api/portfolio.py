@@ -2,18 +2,18 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Mapping
-from typing import Any
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 from aiohttp import web
 from msgspec import structs
 
+from rookfl.coordinator.api.dependencies import simulate_job_write
 from rookfl.coordinator.api.routes import read_message
 from rookfl.coordinator.api.settings_checks import (
     MAX_CONFIG_SIZE,
     change_settings,
     check_cluster_support,
-    check_new_job,
 )
 from rookfl.coordinator.api.sources import load_source_model
 from rookfl.coordinator.api.targeting import (
@@ -21,13 +21,13 @@ from rookfl.coordinator.api.targeting import (
     check_reservation,
     check_routed_privacy,
 )
-from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.config import JobConfig
+from rookfl.core.privacy.floor import PrivacyFloor
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.settings.source import remove_provenance
+from rookfl.core.settings.source import SourceConfig, remove_provenance
 from rookfl.core.versions.publication import create_initial_version
 from rookfl.node.http import create_json_response
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -59,69 +59,118 @@ class PortfolioPlanner:
         self._coordinator.view.check_readiness()
         snapshot = await self._coordinator.view.read()
         snapshot.check_readable_jobs("a portfolio")
-        steps, changed_jobs = {}, {}
+        steps, writes = {}, {}
         for job_id, table in portfolio.jobs.items():
             with _name_job(parse_job_id(job_id)):
                 config = convert_job_config(table)
                 if job := snapshot.jobs.get(job_id):
-                    steps[job_id], changed = await self._plan_update(snapshot, job, config)
+                    steps[job_id] = step = await self._plan_update(snapshot, job, config)
                 else:
-                    await self._check_creation(snapshot, job_id, config, portfolio.files)
-                    steps[job_id] = JobChange(job_id, is_new=True)
-                    changed = transitions.create_job(job_id, "", config, _PLACEHOLDER_VERSION, 0.0)
-            if changed is not job:
-                changed_jobs[job_id] = changed
-        job_ids = await asyncio.to_thread(order_writes, snapshot.jobs, changed_jobs)
-        job_ids += [job_id for job_id in steps if job_id not in changed_jobs]
+                    await self._check_creation(snapshot, job_id, config, portfolio)
+                    steps[job_id] = step = JobChange(job_id, is_new=True)
+            if step.is_new or step.changes:
+                writes[job_id] = _Write(step, config)
+        now = self._coordinator.view.clock.get_time()
+        job_ids = await asyncio.to_thread(_order_writes, snapshot, writes, now)
+        job_ids += [job_id for job_id in steps if job_id not in writes]
         return create_json_response([steps[job_id] for job_id in job_ids])
 
-    async def _plan_update(
-        self, snapshot: Snapshot, job: Job, config: JobConfig
-    ) -> tuple[JobChange, Job]:
+    async def _plan_update(self, snapshot: Snapshot, job: Job, config: JobConfig) -> JobChange:
         live = job.next_config or job.config
         if live.source and config.source == remove_provenance(live.source):
             config = structs.replace(config, source=live.source)
         if not (changes := compute_changes(live, config)):
-            return JobChange(job.job_id, is_new=False), job
+            return JobChange(job.job_id, is_new=False)
         changed = change_settings(job, changes, snapshot.privacy_floor)
         await self._coordinator.commands.check_update(changed, changes)
         previous = _select_values(export_table(live), changes)
-        return JobChange(job.job_id, False, changes, previous), changed
+        return JobChange(job.job_id, False, changes, previous)
 
     async def _check_creation(
-        self, snapshot: Snapshot, job_id: str, config: JobConfig, files: Mapping[str, bytes]
+        self, snapshot: Snapshot, job_id: str, config: JobConfig, portfolio: Portfolio
     ) -> None:
-        check_upgraded(snapshot)
-        check_cluster_support(snapshot, config)
-        check_new_job(config)
-        await self._coordinator.commands.check_optimizer(config)
+        commands, model_size = self._coordinator.commands, portfolio.model_sizes.get(job_id, 0)
         if source := config.source:
             view, replicator = self._coordinator.view, self._coordinator.replicator
+            files = portfolio.files
             parts = {name: files[path] for name, path in source.files.items() if path in files}
-            arguments = view, replicator, config, source, parts
-            _, model, metadata, *_ = await load_source_model(*arguments)
-            await asyncio.to_thread(create_initial_version, job_id, config, model, metadata)
+            config, model, metadata, *_ = await load_source_model(
+                view, replicator, config, source, parts
+            )
+            version = await asyncio.to_thread(
+                create_initial_version, job_id, config, model, metadata
+            )
+            model_size = version.record.model_size
+        check_cluster_support(snapshot, config)
+        await commands.check_optimizer(config)
+        await commands.check_creation(job_id, config, model_size)
 
 
-def order_writes(jobs: Mapping[str, Job], changed_jobs: Mapping[str, Job]) -> list[str]:
-    """Return the keys of `changed_jobs` in an order in which no write conflicts with a job."""
-    for job in changed_jobs.values():
-        _check_relations({**jobs, **changed_jobs}, job)
-    current, pending, job_ids = dict(jobs), dict(changed_jobs), []
+class _Write(NamedTuple):
+    step: JobChange
+    config: JobConfig
+
+    def derive_job(self, before: Job | None, floor: PrivacyFloor, now: float) -> Job:
+        if before is None:
+            return transitions.create_job(
+                self.step.job_id, "", self.config, _PLACEHOLDER_VERSION, now
+            )
+        return transitions.apply_requests(change_settings(before, self.step.changes, floor), now)
+
+
+def _order_writes(snapshot: Snapshot, writes: Mapping[str, _Write], now: float) -> list[str]:
+    """Return the keys of `writes` in an order in which each passes its command's checks."""
+    jobs, floor = dict(snapshot.jobs), snapshot.privacy_floor
+    final_jobs = {key: write.derive_job(jobs.get(key), floor, now) for key, write in writes.items()}
+    for job in final_jobs.values():
+        _check_relations(jobs | final_jobs, job)
+    # A new retention policy also deletes models later, so a job with a source comes first.
+    pending = dict(sorted(writes.items(), key=lambda item: not _get_new_source(item[1])))
+    job_ids = []
     while pending:
-        count = len(pending)
-        for job_id, job in list(pending.items()):
-            with contextlib.suppress(RefusalError):
-                _check_relations(current, job)
-                current[job_id] = pending.pop(job_id)
+        errors, pending_count = [], len(pending)
+        for job_id, write in list(pending.items()):
+            try:
+                with _name_job(job_id):
+                    job = write.derive_job(jobs.get(job_id), floor, now)
+                    _check_sources(job, pending.values())
+                    changed_jobs = simulate_job_write(jobs, job)
+            except RefusalError as error:
+                errors.append(error)
+            else:
+                jobs |= {item.job_id: item for item in changed_jobs}
                 job_ids.append(job_id)
-        if len(pending) == count:
+                del pending[job_id]
+        if len(errors) == pending_count:
+            raise _explain_deadlock(list(pending), errors)
+    return job_ids
+
+
+def _get_new_source(write: _Write) -> SourceConfig | None:
+    return write.config.source if write.step.is_new else None
+
+
+def _check_sources(job: Job, pending: Iterable[_Write]) -> None:
+    for write in pending:
+        source = _get_new_source(write)
+        if source and source.job_id == job.job_id and not job.retained.has_model(source.version):
             raise RefusalError(
                 ErrorCode.INVALID_CONFIG,
-                f"the targeting of the jobs {', '.join(pending)} needs what another of them has "
-                "now; first apply a file in which one of them gives that up",
+                f"its retention would delete version {source.version} before job "
+                f"{write.step.job_id!r} can start from it",
             )
-    return job_ids
+
+
+def _explain_deadlock(job_ids: list[str], errors: list[RefusalError]) -> RefusalError:
+    if oversized := [error for error in errors if error.code is ErrorCode.OVERSIZED_BODY]:
+        return oversized[0]
+    if len(errors) == 1:
+        return errors[0]
+    return RefusalError(
+        ErrorCode.INVALID_CONFIG,
+        f"the change of each of the jobs {', '.join(job_ids)} needs what another of them has now, "
+        f"so first apply a file in which one of them gives that up; {errors[-1].message}",
+    )
 
 
 def _check_relations(jobs: Mapping[str, Job], job: Job) -> None:

@@ -26,7 +26,7 @@ _INTERVAL_SECONDS = 2.0
 _PAGES_PER_TRANSACTION = 50
 # Each compares and writes a bucket of up to 128 KiB.
 _KEYS_PER_TRANSACTION = 4
-# Each is compared by its record of up to 128 KiB, in a transaction of up to 1.5 MiB.
+# Each is compared by its three records, and etcd allows 128 comparisons.
 _DEPENDENTS_PER_TRANSACTION = 8
 # This many commands of a job can be repeated. Older ones are refused (docs/protocol.md).
 _COMMAND_KEY_COUNT = 4096

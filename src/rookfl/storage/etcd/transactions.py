@@ -41,14 +41,15 @@ class Transaction:
     puts: Mapping[str, bytes] = field(default_factory=dict)
     delete_prefixes: Sequence[str] = ()
     delete_keys: Sequence[str] = ()
-    # By key of `expected`: the revision of that value, which a store may compare instead.
+    # By key of `expected`: the revision of that value, which the store compares instead.
     expected_revisions: Mapping[str, int] = field(default_factory=dict)
     # If there are `puts` and a comparison fails, this key gets an empty value instead.
     failure_key: str | None = None
 
     @property
     def size(self) -> int:
-        return sum(len(value or b"") for value in (*self.expected.values(), *self.puts.values()))
+        compared = (v for key, v in self.expected.items() if key not in self.expected_revisions)
+        return sum(len(value or b"") for value in (*compared, *self.puts.values()))
 
     @property
     def write_count(self) -> int:

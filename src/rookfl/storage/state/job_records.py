@@ -63,10 +63,7 @@ def encode_job(job: Job) -> dict[str, bytes]:
     for suffix, names in _SECONDARY_FIELDS.items():
         table = {name: fields.pop(name) for name in names if name in fields}
         tables[key + suffix] = {"salt": job.salt, **table}
-    values = {key: checksums.add_checksum(msgspec.msgpack.encode(t)) for key, t in tables.items()}
-    if (size := sum(map(len, values.values()))) > (limit := records.get_max_value_size(key)):
-        raise records.OversizedRecordError(f"{key} has {size} bytes; the limit is {limit}")
-    return values
+    return {key: checksums.add_checksum(msgspec.msgpack.encode(t)) for key, t in tables.items()}
 
 
 def load_job(values: Mapping[str, bytes | None], job_id: str) -> Job:

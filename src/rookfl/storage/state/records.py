@@ -26,6 +26,7 @@ from rookfl.system.serialization.unknown_fields import (
 STATE_PREFIX = "state/"
 LEADER_KEY = "state/leader"
 CLUSTER_KEY_ID_KEY = "state/cluster-key-id"
+RELEASE_KEYS_KEY = "state/release-keys"
 NODE_PREFIX = "state/nodes/"
 HEARTBEAT_PREFIX = "state/heartbeats/"
 JOB_PREFIX = "state/jobs/"
@@ -43,8 +44,12 @@ _MAX_VALUE_SIZES = {
     HEARTBEAT_PREFIX: 24 * 1024,
     SHARD_PREFIX: 48 * 1024,
     NODE_PREFIX: 48 * 1024,
+    JOB_PREFIX: 256 * 1024,
+    # The copies of those records.
+    CHANGE_PREFIX: 256 * 1024,
     "versions/": 2 * 1024,
-    "outbox/": 4 * 1024,
+    # An event has a release and its description, with the targeting that 0.6.0 allowed.
+    "outbox/": 64 * 1024,
     "cohorts/": MAX_TRANSACTION_SIZE,
     "invitations/": MAX_TRANSACTION_SIZE,
     "evaluations/": 256 * 1024,
