@@ -59,8 +59,11 @@ a running experiment. So the entry job's release names the arms that were finish
 | Refuse in both jobs | Neither could ever withdraw. |
 | Refuse if the other release has priority for the same conditions | Chosen. |
 
+**A read's cost.** With 24 routes of 16 releases, `route_release` took 27 µs before, and 121 µs when it listed every job's routes in each read. With those cached per record, it takes 58 µs.
+With 255 routes the times are 171, 1,179 and 469 µs. Each is the best of five runs on busy cores.
+
 **The check.** `testkit/release_machine.py` runs random commands against a reference of 20 lines, with the documented app as the phone. CI runs 6 seeds on the virtual clock,
-and one on each of the stored clusters of d4def0b and deead80c. 120 seeds of 100 steps agreed.
+and one on each of the stored clusters of d4def0b and deead80c. 120 seeds of 100 steps agreed, and all 6 fail on the previous code.
 
 ## Three wrong answers of the first design
 

@@ -21,6 +21,7 @@ from rookfl.core.records.releases import (
     get_served_percentage,
     list_served_releases,
 )
+from rookfl.core.rounds.release_routes import list_same_fallbacks
 from rookfl.core.settings.targeting import describe_targeting
 from rookfl.protocol.operator import (
     MAX_ARTIFACT_SIZE,
@@ -135,7 +136,17 @@ async def withdraw_release(
     as_json: JsonOption = False,
 ) -> None:
     """Return a release's devices to the previous model."""
-    _print_served_releases(await client.withdraw_release(job_id, release), as_json)
+    job = await client.withdraw_release(job_id, release)
+    _print_served_releases(job, as_json)
+    for withdrawn in job.releases:
+        if withdrawn.number == release and withdrawn.route:
+            histories = {other.job_id: other.releases for other in await client.list_jobs()}
+            for other_id, number in list_same_fallbacks(histories, withdrawn):
+                typer.echo(
+                    f"Devices of release {release} can still get its files from job {other_id}, "
+                    f"as release {number}; withdraw that one too to end them",
+                    err=True,
+                )
 
 
 @app.command("list")

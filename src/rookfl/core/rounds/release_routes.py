@@ -41,6 +41,9 @@ _NUMBER_MODULUS = 10**10
 _OFFSET_STEP = 10**4
 # A number that exceeds a job's last one by at most this is a later release of that job.
 _MAX_LAG = 1000
+_MAX_CACHED_JOB_COUNT = 1024
+
+_cached_routes: dict[str, tuple[Job, list[TargetingConfig]]] = {}
 
 
 class RoutedRelease(NamedTuple):
@@ -144,6 +147,22 @@ def find_withdrawal_conflict(
     return None
 
 
+def list_same_fallbacks(
+    histories: Mapping[str, History], withdrawn: Release
+) -> Iterator[tuple[str, int]]:
+    """Yield the job and number of each copy of `withdrawn` that its route's devices can get."""
+    route = withdrawn.route
+    assert route
+    for job_id, history in histories.items():
+        for release in filter(withdrawn.has_same_files, list_reachable_releases(history)):
+            other = release.route
+            is_sibling = other and other.entry_job == route.entry_job
+            if job_id == route.entry_job or (
+                other and is_sibling and not are_disjoint(route, other)
+            ):
+                yield job_id, release.number
+
+
 def is_routed(targeting: TargetingConfig, device_id: str, profile: DeviceProfile) -> bool:
     """An app from before 0.6.0 declares nothing, and keeps the named job's releases."""
     fields = profile.locale, profile.app_version, profile.attributes
@@ -159,12 +178,22 @@ def list_release_routes(job: Job) -> list[TargetingConfig]:
     return routes
 
 
+def _list_cached_routes(job: Job) -> list[TargetingConfig]:
+    """Each read asks for those of every job. A record is immutable, but not hashable."""
+    cached = _cached_routes.get(job.job_id)
+    if cached is None or cached[0] is not job:
+        if len(_cached_routes) >= _MAX_CACHED_JOB_COUNT:
+            _cached_routes.clear()
+        cached = _cached_routes[job.job_id] = job, list_release_routes(job)
+    return cached[1]
+
+
 def _select_routed_release(
     job: Job, entry_id: str, device_id: str, highest_release: int, profile: DeviceProfile
 ) -> Release | None:
     routes = [
         route
-        for route in list_release_routes(job)
+        for route in _list_cached_routes(job)
         if route.entry_job == entry_id and is_routed(route, device_id, profile)
     ]
     if not routes:

@@ -40,6 +40,19 @@ async def test_device_gets_the_release_of_its_route_under_rising_numbers(create_
     assert numbers == sorted(set(numbers)) and numbers[0] == 1
 
 
+async def test_withdrawal_names_the_job_whose_same_files_its_devices_return_to(create_job):
+    entry = await create_job(1, 1)
+    german, french = [
+        await create_job(1, 1, targeting=TargetingConfig(entry.job_id, locales=(locale,)))
+        for locale in ("de", "fr")
+    ]
+    for job in (entry, german, french):
+        await job.operator.release_version(job.job_id, 0, skip_gate=True)
+    output = await run_command(german, "release", "withdraw", german.job_id, "--release=1")
+    assert f"files from job {entry.job_id}, as release 1" in output
+    assert french.job_id not in output
+
+
 async def test_gate_compares_with_the_release_of_the_route_that_it_replaces(create_job):
     entry = await create_job(1, 1, {"a": [0, 0], "b": [1]})
     targeting = TargetingConfig(entry.job_id, locales=("de",), min_app_version="9")
