@@ -168,6 +168,7 @@ def update_cluster_files(
         _create_secrets(directory, use_peer_tls)
     else:
         _check_coordinators(ClusterDirectory(directory), coordinators, tables)
+        _check_job_budgets(directory, {name: tables[name] for name in holder_names})
         ClusterDirectory(directory).check_secrets()
         ClusterDirectory(directory).check_certificates()
 
@@ -266,6 +267,17 @@ def _check_coordinators(
                 raise ClusterError(
                     f"{key} of {name} cannot change from {old_values[key]!r} to {value!r}"
                 )
+
+
+def _check_job_budgets(directory: Path, tables: Mapping[str, Mapping[str, Any]]) -> None:
+    """A holder without `job_budgets` serves every job, so generating must not drop the table."""
+    for name, table in tables.items():
+        path = directory / name / NODE_FILE
+        if path.exists() and read_table(path).get("job_budgets") and not table.get("job_budgets"):
+            raise ClusterError(
+                f"{path} has job_budgets, and the inventory does not; add the table to "
+                f"[key_holders.{name}.settings], or delete it from that file"
+            )
 
 
 def _get_fixed_values(table: Mapping[str, Any]) -> dict[str, object]:

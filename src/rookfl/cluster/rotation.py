@@ -44,7 +44,8 @@ class SecretRotation:
     def add_key(self) -> None:
         if self._accepted_keys and self._active_key == self._get_new_key():
             raise ClusterError(f"retire the old key of {self._secret} before adding another")
-        self._write_accepted_keys(self._accepted_keys or [self._active_key, secrets.token_hex(32)])
+        # A pending key has been on the nodes, so it may have leaked with the active one.
+        self._write_accepted_keys([self._active_key, secrets.token_hex(32)])
 
     def check_addition(self) -> None:
         if not self._accepted_keys:

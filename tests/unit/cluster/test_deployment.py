@@ -30,7 +30,7 @@ from rookfl.node.listener import open_listener
 from rookfl.node.monitoring.log_file import MAX_LOG_BYTES
 from rookfl.system.errors import ClusterError
 from rookfl.system.serialization.config_files import ConfigError
-from tests.unit.cluster.generated_files import generate_files, read_files
+from tests.unit.cluster.generated_files import edit_node_file, generate_files, read_files
 
 OLD_KEY, NEW_KEY = "o" * 32, "n" * 32
 
@@ -203,6 +203,17 @@ def test_nodes_one_step_apart_accept_each_other(tmp_path_factory, steps):
         assert len(after.get_keys()) == 1 or step != "retire_key"
 
 
+def test_rotation_accepts_no_key_of_an_unfinished_one(tmp_path):
+    cluster = generate_files(tmp_path)
+    directory = cluster.directory / "a1" / "secrets"
+    SecretRotation(cluster, Secret.PEER_TOKEN).add_key()
+    leaked_keys = load_key_ring(directory, Secret.PEER_TOKEN).get_keys()
+    for step in ("add_key", "activate_key", "retire_key"):
+        getattr(SecretRotation(cluster, Secret.PEER_TOKEN), step)()
+    [key] = load_key_ring(directory, Secret.PEER_TOKEN).get_keys()
+    assert len(leaked_keys) == 2 and key not in leaked_keys
+
+
 def test_secrets_of_the_released_layout_keep_their_values(tmp_path):
     (tmp_path / "cluster.key").write_text(OLD_KEY)
     peer_token = derive_key(OLD_KEY.encode(), "peer token").hex()
@@ -315,6 +326,18 @@ def test_key_holder_shares_only_its_access_token_with_the_other_nodes(tmp_path):
     shared_names = {path.name for path, content in other_files if content in files.values()}
     assert shared_names == {"k2.access.token"}
     assert cluster.read_holder_config("k2").policy == HolderPolicy()
+
+
+def test_generation_does_not_remove_job_budgets(tmp_path):
+    inventory, budgets = create_holder_inventory(), {"keyboard": {"epsilon": 5, "delta": 1e-10}}
+    cluster = generate_files(tmp_path, inventory)
+    edit_node_file(cluster, "k2", "job_budgets", budgets)
+    files = read_files(cluster.directory)
+    with pytest.raises(ClusterError, match=r"add the table to \[key_holders\.k2\.settings]"):
+        generate_files(tmp_path, inventory)
+    assert read_files(cluster.directory) == files
+    inventory["key_holders"]["k2"]["settings"] = {"job_budgets": budgets}
+    assert generate_files(tmp_path, inventory).read_holder_config("k2").job_budgets
 
 
 @pytest.mark.parametrize(
