@@ -45,7 +45,7 @@ if devices get all 16. Before, the oldest audience silently lost its model.
 **Numbers.** The rule that served an earlier release under the newest number is deleted. The modulus already gave every release its own rising number.
 Apps need no update, since every client sends `highest_release`. One that omits it cannot follow a return to an earlier release, because no stateless reply could tell it.
 
-**The upgrade** stores what 0.6.0 derived, so it changes no phone's model, and until then a read derives the same. A node of 0.6.0 that rewrites a release
+**The upgrade** stores what 0.6.0 derived, so it changes no phone's model, and until then a read derives the same, and a change of such a route is refused. A node of 0.6.0 that rewrites a release
 drops the new fields, and they are derived again. Only `replaced_job_ids` cannot be, so such a release waits for the last node. Recovering a narrowed route from the release's own
 `targeting` was rejected: it lacks the arm, and the upgrade would move phones.
 

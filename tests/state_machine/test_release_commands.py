@@ -20,6 +20,7 @@ from testkit.formats import downgrade_config
 from testkit.release_machine import Phone
 from tests.state_machine.dependent_jobs import delete_job
 from tests.state_machine.devices import JOB_ID
+from tests.state_machine.environment import MemoryDisk
 from tests.state_machine.release_steps import VirtualOperator
 from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import PRIVATE_CONFIG
@@ -61,7 +62,7 @@ class Steps(VirtualOperator):
 
         await host.process.spawn(commit_change())
 
-    async def store_format(self, job_id, format_version):
+    async def store_format(self, job_id, format_version, expected_format=FORMAT_VERSION):
         """Leave in the job's releases what that format stores, and wait for the upgrade."""
 
         def convert_release(release):
@@ -76,7 +77,7 @@ class Steps(VirtualOperator):
 
         await self.change_record(job_id, convert_job)
         await asyncio.sleep(5)
-        assert (await self.get_job(job_id)).format_version == FORMAT_VERSION
+        assert (await self.get_job(job_id)).format_version == expected_format
 
     def list_events(self, job_id):
         prefix = records.format_outbox_prefix(job_id)
@@ -310,6 +311,41 @@ def test_unread_version_record_fails_the_command(is_withdrawal, error):
         assert (*await steps.load_models(*create_phones("en")), steps.list_events(JOB_ID)[-1]) == (
             expected
         )
+
+    run_steps(check_steps)
+
+
+def test_route_of_a_release_cannot_change_before_its_job_is_upgraded():
+    async def check_steps(steps):
+        await steps.create_job("de", **GERMAN)
+        await steps.release("de")
+        with mock.patch("rookfl.coordinator.leader.driver.find_upgrade_wait", return_value="wait"):
+            await steps.store_format("de", 6, expected_format=6)
+            with pytest.raises(RefusalError, match="until every node is upgraded"):
+                await steps.set_targeting("de", locales=["fr"])
+            assert await steps.load_models(*create_phones("de")) == {"de"}
+
+    run_steps(check_steps)
+
+
+def test_release_is_not_committed_after_a_holder_of_its_artifacts_has_restarted(monkeypatch):
+    async def check_steps(steps):
+        host, *others = steps.environment.get_hosts("coordinator")
+
+        async def replace_disks(*arguments):
+            for other in others:
+                other.process.kill()
+                other.disk = MemoryDisk()
+                steps.environment.start_host(other)
+                await asyncio.sleep(10)
+
+        monkeypatch.setattr("rookfl.coordinator.releases.commands.wait_for_stores", replace_disks)
+        request = NewRelease(0, skip_gate=True, has_quantized_copy=True)
+        with pytest.raises(UnavailableError):
+            await host.process.spawn(
+                host.service.releases.release_version(JOB_ID, "key", request, "operator")
+            )
+        assert (await steps.get_job(JOB_ID)).releases == ()
 
     run_steps(check_steps)
 

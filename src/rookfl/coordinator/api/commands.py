@@ -329,9 +329,12 @@ class JobCommands:
         description: str,
         change: Callable[[Job], Job],
         publication: Publication | None = None,
+        conditions: Mapping[str, bytes | None] | None = None,
     ) -> None:
+        """The transaction also expects the values in `conditions`."""
         job_key, key = records.JOB_PREFIX + job_id, command.key
         expected: dict[str, bytes | None] = {records.format_command_key(job_id, key): None}
+        expected |= conditions or {}
         puts: dict[str, object] = {records.format_command_key(job_id, key): command.digest}
         if publication:
             job = await self._view.get_job(job_id)

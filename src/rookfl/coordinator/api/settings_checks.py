@@ -15,6 +15,7 @@ from rookfl.core.privacy.rules import (
 )
 from rookfl.core.records.evaluation import find_unresolved_range
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_routes import list_release_routes
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.job_config import change_job_config, compute_changes
 from rookfl.storage.state.snapshot import Snapshot
@@ -46,6 +47,14 @@ def change_settings(job: Job, changes: Mapping[str, Any], floor: PrivacyFloor) -
             f"add the number of further rounds to the latest version, {job.latest.version}"
         )
         raise RefusalError(ErrorCode.INVALID_CONFIG, message)
+    if config.targeting != job.targeting and not job.is_upgraded:
+        rerouted = structs.replace(job, next_config=config)
+        if list_release_routes(rerouted) != list_release_routes(job):
+            message = (
+                "targeting also decides who gets this job's releases, so it cannot change until "
+                "every node is upgraded and the active round has ended"
+            )
+            raise RefusalError(ErrorCode.INVALID_CONFIG, message)
     if config.source != job.config.source:
         message = "source is fixed at creation, because it describes version 0"
         raise RefusalError(ErrorCode.INVALID_CONFIG, message)

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -55,7 +55,9 @@ from rookfl.core.settings.targeting import get_conditions
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, UnavailableError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
+from rookfl.storage.state import records
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import compute_digest, get_metadata
 from rookfl.tensors.control_variates import remove_controls
@@ -99,6 +101,7 @@ class ReleaseCommands:
         job = await self._view.get_job(job_id)
         draft, record = await self._draft_release(job, source, request)
         expires_at = asyncio.get_running_loop().time() + UPLOAD_LIFETIME_SECONDS / 2
+        registrations = _get_registrations(self._view.snapshot)
         draft = await self._add_artifacts(job, source, record, draft, request)
         signing_key = await self.signer.read_key()
         [draft] = sign_releases(signing_key, job_id, (draft,))
@@ -144,7 +147,8 @@ class ReleaseCommands:
             return {"gate_baselines": baselines}
         await wait_for_stores(self._view.snapshot, self._transport, job_id, draft)
         description = f"released version {record.version} of job {source.job_id}"
-        await self._commit_history(job_id, command, description, change, operator)
+        conditions = registrations if draft.artifacts else None
+        await self._commit_history(job_id, command, description, change, operator, conditions)
         return None
 
     async def extend_rollout(self, job_id: str, key: str, request: Rollout, operator: str) -> None:
@@ -299,6 +303,7 @@ class ReleaseCommands:
         description: str,
         change: Callable[[Job], History],
         operator: str | None = None,
+        conditions: Mapping[str, bytes | None] | None = None,
     ) -> None:
         """`operator` is recorded in the release that `change` adds."""
 
@@ -308,7 +313,15 @@ class ReleaseCommands:
             last = structs.replace(last, operator=operator or last.operator)
             return structs.replace(job, releases=(*earlier, last))
 
-        await self._commands.commit_change(job_id, command, description, change_job)
+        await self._commands.commit_change(
+            job_id, command, description, change_job, conditions=conditions
+        )
+
+
+def _get_registrations(snapshot: Snapshot) -> dict[str, bytes | None]:
+    """A coordinator that restarts after it has stored an artifact may have lost its disk."""
+    names = (node.name for node in snapshot.live_nodes.values() if node.role == "coordinator")
+    return snapshot.get_expected(*(records.NODE_PREFIX + name for name in names))
 
 
 @contextlib.contextmanager
