@@ -70,19 +70,20 @@ def select_ordinary_updates(
     if rule and rule.relaxation == "limits":
         unchanged = select_unchanged_updates(rule, nonzero)
         nonzero = unchanged if len(unchanged) >= MIN_GROUP_SHARE * len(nonzero) else nonzero
-    max_norm = _compute_max_ordinary_norm(entry.norm for entry in nonzero)
+    max_norm = compute_max_ordinary_norm(entry.norm for entry in nonzero)
     return [entry for entry in nonzero if entry.norm <= max_norm]
 
 
 def compute_next_clip_norm(plan: RoundPlan, entries: Collection[UpdateEntry]) -> float:
+    """Return `LearningState.clip_norm`."""
     norms = [entry.norm for entry in entries]
     # A sum with the key holders' noise shows no norm.
     [clip_norm] = compute_quantiles(norms or [0.0], _CLIP_QUANTILE)
     if plan.outlier_rule and (nonzero := [norm for norm in norms if norm > 0]):
         [clip_norm] = compute_quantiles(nonzero, _CLIP_QUANTILE)
-        clip_norm = min(clip_norm, _compute_max_ordinary_norm(nonzero))
+        clip_norm = min(clip_norm, compute_max_ordinary_norm(nonzero))
     return clip_norm if clip_norm >= _MIN_CLIP_NORM else plan.clip_norm
 
 
-def _compute_max_ordinary_norm(norms: Iterable[float]) -> float:
+def compute_max_ordinary_norm(norms: Iterable[float]) -> float:
     return _MAX_ORDINARY_RATIO * compute_quantiles(norms, 0.75)[0]

@@ -39,7 +39,8 @@ def plan_control_clip_norm(config: JobConfig, state: LearningState) -> float | U
     if not has_separate_controls(config):
         return UNSET
     adapted = state.control_clip_norm if config.adaptive_clipping else UNSET
-    return min(config.clip_norm, adapted or math.inf)
+    margin = state.norm_bounds.control_margin if state.norm_bounds else 0.0
+    return min(config.clip_norm, (adapted or math.inf) + margin)
 
 
 def advance_control_clip_norm(

@@ -167,19 +167,40 @@ def compute_outlier_limits(
     # A minority that still fills the quorum must not exclude the majority for good.
     if len(nonzero) <= sum(entry.cause != "weights" for entry in outliers):
         return None
-    low_norm, high_norm = compute_quantiles([entry.norm for entry in nonzero], 0.25, 0.75)
+    norms = [entry.norm for entry in nonzero]
     low_density, high_density = compute_quantiles([e.density for e in nonzero], 0.25, 0.75)
-    norm_spread = high_norm / low_norm
     density_margin = max(_MIN_DENSITY_MARGIN, _DENSITY_SPREAD_FACTOR * (high_density - low_density))
-    # Unlike `**`, a product has the same bits on every machine.
-    norm_ratio = max(min_norm_ratio, norm_spread * norm_spread * norm_spread)
     return OutlierLimits(
-        max_norm=high_norm * norm_ratio,
+        max_norm=compute_norm_limit(norms, min_norm_ratio),
         max_density=max(_MIN_NOISE_DENSITY, high_density + density_margin),
-        min_weights_norm=MIN_WEIGHTS_NORM_RATIO * high_norm,
+        min_weights_norm=MIN_WEIGHTS_NORM_RATIO * compute_quantiles(norms, 0.75)[0],
         training_digest=digest_training(config),
         app_versions=list_app_versions(nonzero),
     )
+
+
+def compute_norm_limit(norms: Collection[float], min_ratio: float = _MIN_NORM_RATIO) -> float:
+    """`norms` are positive."""
+    low_norm, high_norm = compute_quantiles(norms, 0.25, 0.75)
+    spread = high_norm / low_norm
+    # Unlike `**`, a product has the same bits on every machine.
+    return high_norm * max(min_ratio, spread * spread * spread)
+
+
+def find_exceeded_limit(
+    limits: OutlierLimits | None,
+    entries: Collection[UpdateEntry],
+    outliers: Collection[OutlierEntry],
+) -> float | None:
+    """Return `limits.max_norm` if more uploads exceed it than an honest minority would.
+
+    At the optimum, a minority with `_MIN_NORM_RATIO` times the others' norm is at most 2%.
+    """
+    if limits is None:
+        return None
+    count = sum(entry.norm > limits.max_norm for entry in entries)
+    count += sum(entry.cause == "norm" for entry in outliers)
+    return limits.max_norm if count * _MIN_NORM_RATIO >= len(entries) + len(outliers) else None
 
 
 def list_app_versions(entries: Collection[UpdateEntry]) -> tuple[str, ...]:

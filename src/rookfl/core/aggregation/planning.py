@@ -12,13 +12,19 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.convergence import advance_convergence
 from rookfl.core.aggregation.delta_parts import advance_control_clip_norm, plan_control_clip_norm
+from rookfl.core.aggregation.norm_bounds import advance_norm_bounds
 from rookfl.core.aggregation.outliers import (
     compute_outlier_limits,
     create_outlier_rule,
+    find_exceeded_limit,
     list_app_versions,
     select_reference_updates,
 )
-from rookfl.core.aggregation.secure_scales import advance_encoding, plan_encoding
+from rookfl.core.aggregation.secure_scales import (
+    advance_encoding,
+    compute_max_clip_norm,
+    plan_encoding,
+)
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules
 from rookfl.core.config import JobConfig
@@ -100,7 +106,24 @@ def derive_plan(
     plan = round_weights.add_weights(config, state, plan, cell_counts)
     if config.privacy:
         plan = bound_plan(plan, choose_weight_cap(plan))
+    plan = _add_clip_margin(config, state, plan)
     return structs.replace(plan, secure=plan_encoding(config, state, plan))
+
+
+def _add_clip_margin(config: JobConfig, state: LearningState, plan: RoundPlan) -> RoundPlan:
+    """The clip norm of `plan` is still the typical norm."""
+    if not (state.norm_bounds and config.adaptive_clipping) or plan.is_normalized:
+        return plan
+    max_clip_norm = min(config.clip_norm, compute_max_clip_norm(config, state, plan))
+    clip_norm = min(max_clip_norm, plan.clip_norm + state.norm_bounds.clip_margin)
+    return structs.replace(
+        plan, clip_norm=clip_norm, unit_scale=_compute_unit_scale(config, clip_norm)
+    )
+
+
+def _compute_unit_scale(config: JobConfig, clip_norm: float) -> float:
+    """Return a power of two with `clip_norm * unit_scale < 2**fixed_point_bits`."""
+    return math.ldexp(1.0, config.fixed_point_bits - math.frexp(clip_norm)[1])
 
 
 def create_unweighted_plan(
@@ -109,13 +132,11 @@ def create_unweighted_plan(
     clip_norm = config.clip_norm
     if config.adaptive_clipping:
         clip_norm = min(clip_norm, state.clip_norm)
-    # The scale is a power of two with clip_norm * unit_scale < 2**fixed_point_bits.
-    unit_scale = math.ldexp(1.0, config.fixed_point_bits - math.frexp(clip_norm)[1])
     rule = create_outlier_rule(config, state.outlier_limits, sum(cell_counts.values()), relaxation)
     strata = {name: StratumPlan(count, 1) for (name, _), count in sorted(cell_counts.items())}
     return RoundPlan(
         clip_norm,
-        unit_scale,
+        _compute_unit_scale(config, clip_norm),
         strata,
         # A private job has no statistics or counters.
         tensor_scales={} if config.privacy else state.tensor_scales,
@@ -175,18 +196,25 @@ def advance_norm_limits(
     are_norms_anonymous: bool,
 ) -> LearningState:
     """Return `state` with the next clip norms and outlier limits."""
-    references, outliers = select_reference_updates(
+    references, rejected = select_reference_updates(
         config, state.outlier_limits, measured, outliers
     )
-    limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
+    limits = compute_outlier_limits(config, plan.outlier_rule, references, rejected)
+    if limits and state.norm_bounds:
+        max_norm = max(limits.max_norm, state.norm_bounds.min_norm_limit)
+        limits = structs.replace(limits, max_norm=max_norm)
     if limits and are_norms_anonymous:
         # If some norms have changed, any new app version may be the cause.
         previous = state.outlier_limits if len(references) < len(measured) else None
         app_versions = previous.app_versions if previous else list_app_versions(entries)
         limits = structs.replace(limits, app_versions=app_versions)
-    return structs.replace(
+    state = structs.replace(
         state,
         clip_norm=compute_next_clip_norm(plan, references),
         control_clip_norm=advance_control_clip_norm(plan, references),
         outlier_limits=limits,
     )
+    if config.privacy:
+        return state
+    bounds = advance_norm_bounds(state, references, find_exceeded_limit(limits, measured, outliers))
+    return structs.replace(state, norm_bounds=bounds)

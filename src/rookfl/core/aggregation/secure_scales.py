@@ -6,6 +6,7 @@ follows from the largest possible sum, so a round's rounding error is known befo
 
 import math
 from collections.abc import Collection
+from functools import partial
 
 from msgspec import UNSET, UnsetType, structs
 
@@ -22,6 +23,8 @@ from rookfl.core.settings.secure import MAX_BIT_COUNT, MIN_BIT_COUNT
 MIN_SPAN = 16.0
 # The largest rounding error of the mean, over the clip norm, for words of `MIN_BIT_COUNT` bits.
 _MAX_NARROW_ERROR_FRACTION = 0.001
+# The same over the typical norm, for any words. It limits how far the clip norm exceeds that norm.
+_MAX_TYPICAL_ERROR_FRACTION = 0.005
 # In standard deviations of the weight that pseudonyms assign to one slice.
 _IMBALANCE_MARGIN = 4.0
 
@@ -38,11 +41,23 @@ def plan_encoding(
     lacks_history = config.correct_dropout and not (state.groups and state.groups.missing)
     rotation_seed = state.secure.rotation_seed if state.secure else 0
     return structs.replace(
-        plan_bounded_encoding(config, plan, rotation_seed, is_normalized),
+        plan_bounded_encoding(config, plan, rotation_seed, is_normalized, state.clip_norm),
         max_summed_norm=config.clip_norm if is_normalized else UNSET,
         metric_factors=plan_metric_factors(config, state, plan),
         lacks_dropout_history=lacks_history or UNSET,
     )
+
+
+def compute_max_clip_norm(config: JobConfig, state: LearningState, plan: RoundPlan) -> float:
+    """Return the largest clip norm that resolves `plan.clip_norm`, which is the typical norm."""
+    if config.secure_aggregation is None:
+        return math.inf
+    if not has_measured_norms(config, state):
+        # The round is normalized.
+        return plan.clip_norm
+    secure = _create_encoding(config, plan, 0, False, MAX_BIT_COUNT)
+    ratio = _MAX_TYPICAL_ERROR_FRACTION / estimate_worst_error(config, plan, secure)
+    return max(1.0, ratio) * plan.clip_norm
 
 
 def has_measured_norms(config: JobConfig, state: LearningState) -> bool:
@@ -51,7 +66,30 @@ def has_measured_norms(config: JobConfig, state: LearningState) -> bool:
 
 
 def plan_bounded_encoding(
-    config: JobConfig, plan: RoundPlan, rotation_seed: int, is_normalized: bool
+    config: JobConfig,
+    plan: RoundPlan,
+    rotation_seed: int,
+    is_normalized: bool,
+    typical_norm: float = math.inf,
+) -> SecurePlan:
+    create_encoding = partial(_create_encoding, config, plan, rotation_seed, is_normalized)
+    narrow = create_encoding(MIN_BIT_COUNT)
+    is_adapted = config.adaptive_clipping and plan.clip_norm < config.clip_norm
+    max_error = _MAX_NARROW_ERROR_FRACTION
+    if is_adapted:
+        max_error = min(max_error, _MAX_TYPICAL_ERROR_FRACTION * typical_norm / plan.clip_norm)
+    is_precise = (
+        # Any other clip norm may be far above the norms.
+        (is_normalized or is_adapted or config.privacy is not None)
+        # Statistics can account for nearly all of the norm.
+        and not any(plan.tensor_scales.values())
+        and estimate_worst_error(config, plan, narrow) <= max_error
+    )
+    return narrow if is_precise else create_encoding(MAX_BIT_COUNT)
+
+
+def _create_encoding(
+    config: JobConfig, plan: RoundPlan, rotation_seed: int, is_normalized: bool, bit_count: int
 ) -> SecurePlan:
     assert config.secure_aggregation
     is_private = config.privacy is not None
@@ -60,21 +98,8 @@ def plan_bounded_encoding(
     max_weight = _list_corrections(plan)[-1] * config.max_example_count
     # A device would shorten an update whose words are larger.
     max_scale = MAX_WORD_RMS / (max_weight * plan.clip_norm)
-
-    def create_encoding(bit_count: int) -> SecurePlan:
-        norm_scale = min(max_scale, (1 << bit_count) / (PLANNED_SPAN * max_sum_norm))
-        return SecurePlan(slice_count, bit_count, norm_scale, rotation_seed, is_normalized)
-
-    narrow = create_encoding(MIN_BIT_COUNT)
-    is_adapted = config.adaptive_clipping and plan.clip_norm < config.clip_norm
-    is_precise = (
-        # Any other clip norm may be far above the norms.
-        (is_normalized or is_adapted or is_private)
-        # Statistics can account for nearly all of the norm.
-        and not any(plan.tensor_scales.values())
-        and estimate_worst_error(config, plan, narrow) <= _MAX_NARROW_ERROR_FRACTION
-    )
-    return narrow if is_precise else create_encoding(MAX_BIT_COUNT)
+    norm_scale = min(max_scale, (1 << bit_count) / (PLANNED_SPAN * max_sum_norm))
+    return SecurePlan(slice_count, bit_count, norm_scale, rotation_seed, is_normalized)
 
 
 def bound_slice_norm(config: JobConfig, plan: RoundPlan, slice_count: int) -> float:

@@ -124,6 +124,7 @@ def advance_learning_state(
     if get_rules(config).isolates_changed_devices:
         is_anonymous = bool(secure) and get_rules(config).lists_secure_app_versions
         state = advance_norm_limits(config, state, plan, entries, measured, outliers, is_anonymous)
+        state = structs.replace(state, norm_bounds=UNSET)
     else:
         limits = compute_outlier_limits(config, None, measured, outliers, _FORMAT_3_NORM_RATIO)
         limits = limits and structs.replace(limits, app_versions=())

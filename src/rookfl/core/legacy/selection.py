@@ -6,6 +6,7 @@ from typing import NamedTuple
 from rookfl.core import tensor_roles
 from rookfl.core.aggregation import planning, tensor_scales
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy import format_6
 from rookfl.core.legacy import planning as legacy_planning
 from rookfl.core.legacy import tensor_roles as legacy_roles
 from rookfl.core.legacy import tensor_scales as legacy_scales
@@ -48,6 +49,12 @@ _LEGACY_ARITHMETIC = Arithmetic(
     derive_version=LegacyDerivation.derive_version,
 )
 
+FORMAT_6_ARITHMETIC = Arithmetic(
+    advance_learning_state=format_6.advance_learning_state,
+    summarize_updates=format_6.Format6Derivation.summarize_updates,
+    derive_version=format_6.Format6Derivation.derive_version,
+)
+
 _QUERY_ARITHMETIC = Arithmetic(
     add_tensor_rules=lambda plan, *_: plan,
     derive_plan=derive_query_plan,
@@ -60,4 +67,6 @@ def select_arithmetic(config: JobConfig) -> Arithmetic:
     """For the verification of a manifest, and for a round that was open at an upgrade."""
     if config.query:
         return _QUERY_ARITHMETIC
-    return _LEGACY_ARITHMETIC if config.format_version <= 5 else Arithmetic()
+    if config.format_version <= 5:
+        return _LEGACY_ARITHMETIC
+    return FORMAT_6_ARITHMETIC if config.format_version == 6 else Arithmetic()

@@ -44,7 +44,7 @@ def get_effective_optimizer(config: JobConfig) -> OptimizerConfig:
     return optimizer
 
 
-def _create_optimizer(config: JobConfig) -> ServerOptimizer:
+def create_optimizer(config: JobConfig) -> ServerOptimizer:
     if config.privacy and isinstance(config.optimizer, WhitenedConfig):
         return PrivateOptimizer(config.optimizer)
     encoding = "float32" if config.secure_aggregation else config.assigned_upload_encoding
@@ -100,7 +100,12 @@ def convert_state(
 
 
 def apply_mean_delta(
-    config: JobConfig, model: Tensors, roles: Roles, *arguments: Any, **options: Any
+    config: JobConfig,
+    model: Tensors,
+    roles: Roles,
+    *arguments: Any,
+    create_optimizer: Callable[[JobConfig], ServerOptimizer] = create_optimizer,
+    **options: Any,
 ) -> tuple[Tensors, Tensors]:
     """Return the next model and optimizer state. Raises `OptimizerError`.
 
@@ -108,7 +113,7 @@ def apply_mean_delta(
     """
     schema = get_trained_schema(model, roles)
     steps, state = compute_steps(
-        _create_optimizer, schema, config, model, roles, *arguments, **options
+        create_optimizer, schema, config, model, roles, *arguments, **options
     )
     return model | {
         name: add_step(name, tensor, restrict_step(name, model, roles, steps[name]))

@@ -6,6 +6,7 @@ from rookfl.core.aggregation.outliers import restore_model_age
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import (
     Manifest,
+    NormBounds,
     VersionRecord,
 )
 from rookfl.core.versions.publication import Publication, create_publication
@@ -44,6 +45,10 @@ def derive_rollback(
         parent_manifest.learning_state, clip_norm=config.clip_norm, secure=UNSET
     )
     state = structs.replace(state, control_clip_norm=UNSET, outlier_limits=None)
+    if bounds := state.norm_bounds:
+        # The first round's settings may be what a rollback to version 0 undoes.
+        kept_bounds = NormBounds(bounds.min_norm_limit) if restored_version else UNSET
+        state = structs.replace(state, norm_bounds=kept_bounds)
     manifest = structs.replace(
         parent_manifest,
         version=parent.version + 1,

@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from rookfl.core.config import AdaptiveConfig, JobConfig, WhitenedConfig
 from rookfl.core.formats import FORMAT_VERSION
+from rookfl.core.legacy import format_6
 from rookfl.core.legacy.optimizers import adaptive as legacy_adaptive
 from rookfl.core.legacy.rules import get_rules
 from rookfl.core.optimizer_interface import StepInput
@@ -78,6 +79,7 @@ def test_steps_match_the_reference_after_a_change_of_download_differences(differ
         (5, "int8", {}, "8e20bfe1e6456dde"),
         (5, "int8", {"loss": 2.2}, "b3dc57ee5b3690a2"),
         (6, "int8", {}, "9e30e0dba67d7292"),
+        (7, "int8", {}, "9e30e0dba67d7292"),
     ],
 )
 def test_step_has_the_same_bits_on_every_machine(format_version, encoding, metrics, digest):
@@ -100,6 +102,8 @@ def test_step_has_the_same_bits_on_every_machine(format_version, encoding, metri
 def create_format_optimizer(format_version, encoding="float32"):
     if format_version == FORMAT_VERSION:
         return create_optimizer(AdaptiveConfig(), encoding, encoding)
+    if format_version == 6:
+        return format_6.AdaptiveOptimizer(AdaptiveConfig(), encoding, encoding)
     return legacy_adaptive.AdaptiveOptimizer(
         AdaptiveConfig(), get_rules(JobConfig(format_version=format_version)), encoding, encoding
     )
@@ -129,17 +133,22 @@ def test_first_step_is_large_only_if_both_metrics_are_at_chance_level(accuracy, 
     assert (compare_first_steps(delta, {"accuracy": accuracy, "loss": loss}) > 1) == is_fast
 
 
-@pytest.mark.parametrize(("format_version", "is_fast"), [(5, False), (6, True)])
+@pytest.mark.parametrize(
+    ("format_version", "fast_accuracies"), [(5, []), (6, [0.0, 1e-5]), (7, [1e-5])]
+)
 @pytest.mark.parametrize("accuracy", [0.0, 1e-5])
-def test_first_rate_of_a_random_model_with_few_correct_guesses(accuracy, format_version, is_fast):
+def test_first_rate_of_a_random_model_with_few_correct_guesses(
+    accuracy, format_version, fast_accuracies
+):
     model = {"w": np.random.default_rng(0).standard_normal((3000, 8), np.float32)}
     delta = np.random.default_rng(1).normal(0, 1e-3, 24_000)
     inputs = StepInput(model, delta, {}, 1, 3000.0, 0.1, {"accuracy": accuracy, "loss": 8.1})
     _, state = create_format_optimizer(format_version).compute_step(inputs)
-    assert (state["rate"][0] > 0.3) == is_fast
+    assert (state["rate"][0] > 0.3) == (accuracy in fast_accuracies)
 
 
-@pytest.mark.parametrize(("shape", "loss"), [((200,), 5.3), ((200, 3), 5.3), ((200, 16), 25.0)])
+@pytest.mark.parametrize("loss", [4.0, 5.3, 25.0])
+@pytest.mark.parametrize("shape", [(200,), (200, 3), (200, 16)])
 def test_accuracy_0_of_a_regression_model_does_not_change_its_step(shape, loss):
     model = {"w": np.random.default_rng(0).standard_normal(shape, np.float32)}
     delta = np.random.default_rng(1).normal(0, 1e-3, model["w"].size)

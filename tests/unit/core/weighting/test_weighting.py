@@ -54,12 +54,13 @@ def test_small_locale_is_raised_toward_the_largest(max_boost, small_count, expec
     assert ratio == pytest.approx(expected, rel=0.02)
 
 
-def test_clip_norm_follows_the_90th_percentile_and_survives_zero_deltas():
+def test_clip_norm_follows_the_largest_norm_and_survives_zero_deltas():
     counts = {"a/3": 100}
     state = run_round(LearningState(50.0), counts, counts, [index / 10 for index in range(100)])
-    assert create_plan(CONFIG, state, counts).clip_norm == 9.0
-    state = run_round(state, counts, counts, [0.0] * 100)
-    assert create_plan(CONFIG, state, counts).clip_norm == 9.0
+    assert create_plan(CONFIG, state, counts).clip_norm == 9.9
+    for _ in range(2):
+        state = run_round(state, counts, counts, [0.0] * 100)
+        assert create_plan(CONFIG, state, counts).clip_norm == 9.9
 
 
 def test_history_keeps_a_bounded_number_of_strata():

@@ -1,4 +1,4 @@
-"""The first step of a random model's output bias (journal/random-start.md).
+"""The first step of a random model's output bias in format 6 (journal/random-start.md).
 
 While a model guesses uniformly among n classes, the delta of its softmax bias is proportional to
 each class's frequency minus 1 / n. So one round measures the best bias, which is the logarithm of

@@ -5,11 +5,12 @@ import hashlib
 import numpy as np
 import pytest
 
+from rookfl.core.legacy import format_6
 from rookfl.core.optimizer_interface import StepInput
-from rookfl.core.optimizers.class_priors import estimate_log_priors
+from rookfl.core.optimizers.adaptive import AdaptiveOptimizer
 from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.core.settings.optimizer import AdaptiveConfig
-from rookfl.tensors import encode_tensors
+from rookfl.tensors import encode_tensors, flatten_tensors, get_schema
 from testkit.reference.optimizers import compute_reference_step
 
 CLASS_COUNT = 2000
@@ -23,31 +24,27 @@ def draw_delta(frequencies, example_count, seed=0):
     return 0.3 * (counts / example_count - 1 / len(frequencies))
 
 
-def compute_excess_loss(bias):
-    log_probabilities = bias - np.log(np.exp(bias).sum())
+def compute_excess_loss(logits):
+    log_probabilities = logits - np.log(np.exp(logits).sum())
     return ZIPF_FREQUENCIES @ (np.log(ZIPF_FREQUENCIES) - log_probabilities)
 
 
-@pytest.mark.parametrize(("update_count", "max_loss"), [(3000, 0.05), (300, 0.15), (30, 0.9)])
-def test_first_step_of_a_random_model_fits_the_frequencies(update_count, max_loss):
-    model, config = {"bias": np.zeros(CLASS_COUNT, np.float32)}, AdaptiveConfig()
-    delta = draw_delta(ZIPF_FREQUENCIES, 16 * update_count)
-    arguments = 1, float(update_count), 0.2, CHANCE_METRICS
+@pytest.mark.parametrize("logit_factor", [1, 4, 10])
+@pytest.mark.parametrize("update_count", [3000, 300, 30])
+def test_first_step_lowers_the_loss_for_any_factor_of_the_bias(update_count, logit_factor):
+    """A temperature scales the bias, and so does a sum of several heads."""
+    model = {"bias": np.zeros(CLASS_COUNT, np.float32)}
+    model["table"] = np.random.default_rng(0).standard_normal((CLASS_COUNT, 16), np.float32)
+    table_delta = np.random.default_rng(1).normal(0, 1e-4, model["table"].size)
+    delta = np.append(draw_delta(ZIPF_FREQUENCIES, 16 * update_count), table_delta)
+    arguments, config = (1, float(update_count), 0.2, CHANCE_METRICS), AdaptiveConfig()
     step, _ = create_optimizer(config).compute_step(StepInput(model, delta, {}, *arguments))
     expected, _ = compute_reference_step(
-        config, {"bias": (CLASS_COUNT,)}, np.zeros(CLASS_COUNT), {}, delta, *arguments
+        config, get_schema(model), flatten_tensors(model).astype(float), {}, delta, *arguments
     )
     np.testing.assert_allclose(step, expected, atol=1e-6)
-    assert compute_excess_loss(step) < max_loss < compute_excess_loss(model["bias"]) / 2
-
-
-def test_masked_class_keeps_its_bias():
-    model = {"bias": np.zeros(CLASS_COUNT + 1, np.float32)}
-    delta = np.append(draw_delta(ZIPF_FREQUENCIES, 48_000), 0)
-    inputs = StepInput(model, delta, {}, 1, 3000.0, 0.2, CHANCE_METRICS)
-    step, _ = create_optimizer(AdaptiveConfig()).compute_step(inputs)
-    assert compute_excess_loss(step[:-1]) < 0.05
-    assert step[-1] == 0
+    bias = step[:CLASS_COUNT]
+    assert compute_excess_loss(logit_factor * bias) < compute_excess_loss(model["bias"])
 
 
 @pytest.mark.parametrize(
@@ -62,23 +59,11 @@ def test_other_steps_are_bounded(step_number, metrics):
     assert 0 < np.abs(step).max() < 0.5
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_other_vectors_have_no_priors(seed):
-    generator, uniform = np.random.default_rng(seed), np.full(CLASS_COUNT, 1 / CLASS_COUNT)
-    heavy_tailed = generator.standard_t(3, CLASS_COUNT)
-    deltas = [
-        draw_delta(uniform, 100, seed),
-        draw_delta(uniform, 50_000, seed),
-        heavy_tailed - heavy_tailed.mean(),
-        generator.lognormal(0, 2, CLASS_COUNT) - 0.5,
-        np.zeros(CLASS_COUNT),
-        np.ones(1),
-    ]
-    for delta in deltas:
-        assert estimate_log_priors(delta[:, None], 3000.0) is None
-
-
-def test_steps_from_a_random_start_have_the_same_bits_on_every_machine():
+@pytest.mark.parametrize(
+    ("optimizer_type", "expected"),
+    [(format_6.AdaptiveOptimizer, "c2da3d25736f517b"), (AdaptiveOptimizer, "4ec15ea5233da061")],
+)
+def test_steps_from_a_random_start_have_the_same_bits_on_every_machine(optimizer_type, expected):
     values = (np.arange(CLASS_COUNT * 8 + 2400) ** 3 % 100_003 - 50_000) / 500_000
     model = {
         "bias": np.zeros(CLASS_COUNT, np.float32),
@@ -87,12 +72,11 @@ def test_steps_from_a_random_start_have_the_same_bits_on_every_machine():
     }
     counts = 1000 // np.arange(1, CLASS_COUNT + 1)
     bias_delta, state = counts / counts.sum() - 1 / CLASS_COUNT, {}
-    digest, optimizer = hashlib.sha256(), create_optimizer(AdaptiveConfig(), has_differences=True)
+    digest, optimizer = hashlib.sha256(), optimizer_type(AdaptiveConfig(), has_differences=True)
     for number in range(1, 5):
         delta = np.append(bias_delta, (values[::-1] + np.roll(values, number)) / 1e3)
         arguments = number, 3000.0, 0.2, CHANCE_METRICS
         inputs = StepInput(model, delta, state, *arguments, publishes_average=True)
         step, state = optimizer.compute_step(inputs)
-        assert number > 1 or step[0] > 5, "the first step lacks the log frequencies"
         digest.update(step.tobytes() + encode_tensors(state))
-    assert digest.hexdigest()[:16] == "c2da3d25736f517b"
+    assert digest.hexdigest()[:16] == expected

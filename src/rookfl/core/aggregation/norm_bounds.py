@@ -1,0 +1,65 @@
+"""The norms up to which the next round counts an update in full (journal/minority-clipping.md).
+
+Once a model fits most devices, their deltas shrink, and those of the devices with a rare class do
+not. At the optimum the two groups' sums cancel, so a share p of the devices has about 1 / p times
+the others' norm. A bound that follows a quantile of the norms therefore erases the rare class.
+"""
+
+import itertools
+import math
+from collections.abc import Collection, Iterable
+
+from msgspec import UNSET, UnsetType
+
+from rookfl.core.aggregation.clipping import compute_max_ordinary_norm
+from rookfl.core.aggregation.outliers import compute_norm_limit
+from rookfl.core.records.manifest import LearningState, NormBounds, UpdateEntry
+
+# A job's norm limit stays above the limit that its first round gives with this least ratio.
+_INITIAL_NORM_RATIO = 16.0
+# Per round. A small minority is absent from some rounds.
+_MARGIN_DECAY = 0.9
+# Of the clip norm over the largest ordinary norm. The sum loses at most 10 bits of precision.
+_MAX_CLIP_RATIO = 256.0
+# Of the norm limit. The smallest updates of a broken build are just below that limit.
+_BROKEN_BUILD_FRACTION = 0.25
+
+
+def advance_norm_bounds(
+    state: LearningState, references: Collection[UpdateEntry], exceeded_limit: float | None
+) -> NormBounds | UnsetType:
+    """`state` has the typical norms of `references`, and the previous round's bounds.
+
+    The other arguments are from `select_reference_updates` and `find_exceeded_limit`.
+    """
+    norms = [entry.norm for entry in references if entry.norm]
+    if not (norms or state.norm_bounds):
+        return UNSET
+    bounds = state.norm_bounds or NormBounds(compute_norm_limit(norms, _INITIAL_NORM_RATIO))
+    # Beside a broken build, `references` can omit an honest minority.
+    decay = 1.0 if exceeded_limit else _MARGIN_DECAY
+    max_norm = _BROKEN_BUILD_FRACTION * (exceeded_limit or math.inf)
+    control_norms = (entry.control_norm for entry in references)
+    control_norm = state.control_clip_norm or 0.0
+    return NormBounds(
+        bounds.min_norm_limit,
+        _compute_margin(norms, state.clip_norm, decay * bounds.clip_margin, max_norm),
+        _compute_margin(control_norms, control_norm, decay * bounds.control_margin, math.inf),
+    )
+
+
+def _compute_margin(
+    norms: Iterable[float], typical_norm: float, recent_margin: float, max_norm: float
+) -> float:
+    """Return the margin that covers the largest recent norm, if the mean norm stays ordinary."""
+    if not (ordered := sorted(filter(None, norms))):
+        # `typical_norm` is then the round's whole clip norm.
+        return 0.0
+    count, ordinary_norm = len(ordered), compute_max_ordinary_norm(ordered)
+    # With this clip norm, the norms from `index` on share what the smaller ones leave of the total.
+    balanced_norm = max(
+        (count * ordinary_norm - total) / (count - index)
+        for index, total in enumerate(itertools.accumulate([0.0, *ordered[:-1]]))
+    )
+    max_margin = min(max_norm, balanced_norm, _MAX_CLIP_RATIO * ordinary_norm) - typical_norm
+    return max(0.0, min(max(ordered[-1] - typical_norm, recent_margin), max_margin))
