@@ -41,4 +41,5 @@ That lag comes with the short rounds. Round 60 has 51.09 with `short_round_count
 
 Try the reported loss next: its fall per predicted decrease separated Adam from SGD.
 
-To reproduce the late alarm, run `python -m benchmarks.generality.regression DIRECTORY 8821-pretrained-3-transformer`. That takes 9 core-minutes, so no test shows the bug.
+To reproduce the late alarm, run `python -m benchmarks.generality.regression DIRECTORY 8821-pretrained-3-transformer`. That takes 9 core-minutes.
+`test_true_gradients_on_a_long_slope_are_not_taken_for_a_bias` in the same test file shows the false alarm on one matrix, as an expected failure. Its error after 60 rounds is 6.1, and 0.4 without the rule.

@@ -1,6 +1,6 @@
 # Updates with a flipped sign are accepted
 
-Status: limit
+Status: open
 
 The developers recorded this with [the outlier rule](../outliers.md) and [broken builds](../broken-builds.md). No test of the rule depends on a delta's direction.
 
@@ -13,3 +13,5 @@ Only the device's own loss after the update tells them apart. The SDK could meas
 **Bound.** [docs/outliers.md](../../docs/outliers.md#limits) states it: such an update counts with at most its weight and the clip norm, and the [paired guard](../paired-guard.md) pauses the job once a group's scores are 1.5 times worse.
 
 **Test.** `test_flipped_updates_are_accepted_until_the_guard_pauses_the_job` in `tests/integration/coordinator/releases/test_paired_guard.py`. `benchmarks.regression_guard` shows it on trained models.
+
+`test_flipped_update_is_rejected` in `tests/unit/core/aggregation/test_outliers.py` is an expected failure. The bug is open because the check of the device's own loss is untried.

@@ -1,6 +1,6 @@
 # Dropout that locale and speed predict together is corrected only in part
 
-Status: fixed
+Status: open
 
 An independent tester (a model) made fast phones drop out in one locale and slow ones in another, and a real cluster ended 5.9 points behind.
 The completion model had no interactions. Format 5 fits pairs of a declared and a measured feature, which `tests/unit/core/weighting/test_minority_weights.py` checks.
@@ -21,6 +21,6 @@ So a default that damps the tie slows a deep model that already misses its limit
 
 Devices now [report their interruption rate](../interruption-rates.md). Apps that report none, and private jobs, keep this limit.
 
-Test: `test_groups_with_overlapping_speeds_regain_their_shares` in `tests/unit/core/weighting/test_measured_weights.py`, with its limit unchanged. Its devices now report the interruptions of 8 earlier periods.
-Those follow the group's exact dropout rate. A tester (a model) gave the same fleet the noisier reports of the journal entry: the group then had 42.9% for its 50%,
+Test: `test_groups_with_overlapping_speeds_regain_their_shares` in `tests/unit/core/weighting/test_measured_weights.py`, an expected failure whose devices report no rate.
+The test after it passes with the interruptions of 8 earlier periods, but those follow the group's exact dropout rate. A tester (a model) gave the same fleet the noisier reports of the journal entry: the group then had 42.9% for its 50%,
 against 39.2% without reports, which is outside the test's limit of 3.5 points.

@@ -1,9 +1,10 @@
 # After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 
-Status: fixed
+Status: open
 
-**Fix.** Format 6 [averages the iterates](../private-averaging.md). `test_only_a_rollback_to_version_0_resumes_the_large_steps` in `tests/unit/core/privacy/test_private_optimizer.py` passes with unchanged limits:
-it does not dip, and ends 0.55 below the best accuracy. Three of nine other seeds still dip by 1.6 to 1.9.
+**Partial fix.** Format 6 [averages the iterates](../private-averaging.md). `test_only_a_rollback_to_version_0_resumes_the_large_steps` in `tests/unit/core/privacy/test_private_optimizer.py` passes with unchanged limits:
+it does not dip, and ends 0.55 below the best accuracy. But its seed was among those that chose the settings, and three of nine others still dip by 1.6 to 1.9.
+`test_converged_job_does_not_dip_after_a_rollback` has two of them, as expected failures.
 
 The rest describes format 5.
 

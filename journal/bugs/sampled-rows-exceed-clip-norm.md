@@ -11,3 +11,5 @@ cannot hold together with sampling. Private and secure jobs sample no rows.
 
 The [threat model](../../docs/security.md#threat-model) now gives the true bound, 1.25 / sqrt(`min_row_fraction`) times the clip norm.
 The test is `test_sampled_rows_stay_within_their_multiple_of_the_clip_norm` in `tests/unit/core/privacy/test_privacy_limits.py`.
+
+`test_sampled_rows_stay_within_the_clip_norm` beside it requires the clip norm itself, and is an expected failure.

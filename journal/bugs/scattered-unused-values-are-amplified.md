@@ -43,4 +43,4 @@ So d4def0b, which trains every value slowly, sometimes keeps more. Over the tabl
 At a hundredth of the device rate and penalty, 10 or 20 unused values lose 8% where d4def0b loses 0.5%. The trained values' error then falls by 12% instead of 1%.
 
 **Tests,** in `tests/unit/core/optimizers/test_device_penalties.py`: `test_penalty_that_exceeds_the_noise_among_many_gradients_keeps_the_step_bound` and `test_single_unused_value_is_bounded_once_its_penalty_is_below_the_typical_gradient`.
-They replace an expected failure that required at most 3 times the penalty. That requirement is still missed, and some cells are worse than in d4def0b, so the bug stays open.
+`test_penalty_that_exceeds_the_noise_among_many_gradients_is_not_amplified` requires at most 3 times the penalty, and is an expected failure.

@@ -1,6 +1,6 @@
 # A secure job cannot tell very small deltas from unchanged values
 
-Status: limit
+Status: open
 
 An independent tester (a model) saw, in process, that the fix of [optimizer-amplifies-secure-rounding](optimizer-amplifies-secure-rounding.md) froze a tensor
 whose deltas were 1e-5 of the largest under `adam`. It set every value to 0 that was within about 7 standard deviations of the rounding error.
@@ -47,3 +47,5 @@ With 24 devices and three rounds of `adam`, these shares of the used values neve
 | Its constants that moved | 0% | 0% | 1.7% | 100% |
 
 Tests, in `tests/unit/core/secure/test_secure_noise.py`: `test_tensor_with_small_deltas_follows_a_plain_job` and `test_share_of_lost_or_moved_values_is_bounded_by_the_size_of_the_deltas`.
+
+`test_small_deltas_are_distinguished_from_zeros` is an expected failure. Wider words with a float64 rotation, which need new clients, and a test over several rounds' sums are untried.

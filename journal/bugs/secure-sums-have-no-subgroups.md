@@ -13,3 +13,5 @@ difference of two such sums is the weighted value of the devices between them, w
 From format 6 on, such a mean has `is_uncorrected`, which `job metrics`, `job export` and the dashboard show. [The secure rule](../../docs/architecture.md#the-secure-rule) states the step's bound.
 
 The tests are `test_faulty_device_changes_a_normalized_secure_step_by_at_most_an_eighth` and `test_only_the_mean_of_a_round_without_history_is_marked_as_uncorrected`.
+
+`test_first_mean_corrects_its_dropout` and `test_normalized_secure_round_with_a_faulty_device_restores_the_step_length` require the exact results, and are expected failures.

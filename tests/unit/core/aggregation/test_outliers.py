@@ -37,6 +37,7 @@ from rookfl.core.versions.rollback import derive_rollback
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.tensors import compute_digest, decode_tensors, flatten_tensors, get_schema
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.core.builders import STRATUM
 
 VALUE_COUNT = 1000
@@ -367,3 +368,12 @@ def test_rollback_to_a_young_version_with_a_high_number_accepts_honest_updates()
         job.run_attempt(3 * [NOISE])
     job.roll_back(young)
     assert [job.run_attempt(3 * [NOISE]) for _ in range(3)] == [{"weights": 3}, {}, {}]
+
+
+@mark_known_bug("flipped-updates-are-accepted")
+def test_flipped_update_is_rejected():
+    job = Job()
+    job.run_attempt(HONEST_DELTAS)
+    rejections = job.run_attempt([*HONEST_DELTAS, -HONEST_DELTAS[0]])
+    with expect_bug():
+        assert rejections.total() == 1

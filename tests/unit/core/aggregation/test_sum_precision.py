@@ -13,6 +13,7 @@ from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.versions import publication
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import decode_tensors
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.core.aggregation.in_process_job import SECURE, SECURE_AVERAGE, InProcessJob
 
 AVERAGED_NAMES = "bn.running_mean", "bn.running_var", "rotary.inv_freq", "token_count"
@@ -343,3 +344,10 @@ def test_normalized_secure_round_with_equal_weights_subtracts_a_faulty_norm():
 def test_faulty_device_changes_a_normalized_secure_step_by_at_most_an_eighth(norm):
     ratio = compare_normalized_steps([norm] * 23 + [1e6], [1, 4, 2] * 8)
     assert ratio == pytest.approx(1, abs=0.1251)
+
+
+@mark_known_bug("secure-sums-have-no-subgroups")
+def test_normalized_secure_round_with_a_faulty_device_restores_the_step_length():
+    ratio = compare_normalized_steps([1] * 23 + [1e6], [1, 4, 2] * 8)
+    with expect_bug():
+        assert ratio == pytest.approx(1, abs=0.01)

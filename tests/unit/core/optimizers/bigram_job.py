@@ -15,10 +15,10 @@ PAIR_PROBABILITIES = np.random.default_rng(0).dirichlet([0.2] * WORD_COUNT, WORD
 class BigramJob:
     """The logits are the product of two matrices. Each device takes one gradient step."""
 
-    def __init__(self, model, update_count=3, config=None):
+    def __init__(self, model, update_count=3, config=None, seed=1):
         self.config = config or JobConfig(cohort_size=update_count)
         self.version = create_initial_version("job", self.config, model)
-        self._generator = np.random.default_rng(1)
+        self._generator = np.random.default_rng(seed)
 
     def train_rounds(self, round_count):
         """Return the accuracy of the current version and of each new one."""

@@ -15,6 +15,7 @@ from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
 from rookfl.protocol.encodings import decode_quantized, encode_quantized, find_exact_tensors
 from rookfl.tensors import encode_tensors
 from rookfl.tensors.quantization import BLOCK_SIZE, CODE_BITS, dequantize_values, quantize_values
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 ROUND_COUNT = 25
 # Each of these deltas stands for an equal share of the updates, which round independently.
@@ -223,3 +224,11 @@ def test_scattered_unused_values_move_by_their_penalty_with_rounded_transfers(
     assert error_ratio < 0.6
     # A difference download can flip the sign of a value near 0, which then seems to grow.
     assert change <= 3 * penalty_norm + has_differences * copy_error / 2
+
+
+@mark_known_bug("scattered-unused-values-are-amplified")
+@pytest.mark.parametrize("unused_count", [5, 20])
+def test_penalty_that_exceeds_the_noise_among_many_gradients_is_not_amplified(unused_count):
+    amplification, _ = train_feature_weights((64, 32), unused_count, 3000, 4e-5)
+    with expect_bug():
+        assert amplification <= 3

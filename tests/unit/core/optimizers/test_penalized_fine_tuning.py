@@ -6,8 +6,10 @@ import pytest
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.optimizers.adaptive import AdaptiveOptimizer as LegacyOptimizer
 from rookfl.core.legacy.rules import get_rules
+from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.dispatch import create_optimizer
 from testkit.fine_tuning import CrossTask, Devices, WordTask, train_centrally, train_federated
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 OPTIMIZER = create_optimizer(JobConfig().optimizer)
 FORMAT_5_OPTIMIZER = LegacyOptimizer(JobConfig().optimizer, get_rules(JobConfig(format_version=5)))
@@ -60,3 +62,29 @@ def test_adam_devices_do_not_inflate_embeddings():
     versions = train_federated(task, Devices(200, 1e-3, 4, is_adam=True), OPTIMIZER, 40)
     before, after = (np.linalg.norm(task.split_model(versions[i])["embedding"]) for i in (0, -1))
     assert after < 3 * before
+
+
+@mark_known_bug("local-adam-bias-is-amplified")
+@pytest.mark.parametrize("l1", [0, 1e-5])
+def test_adam_devices_approach_centralized_accuracy(l1):
+    devices = Devices(20, 1e-3, 4, is_adam=True, l1=l1)
+    federated, centralized = evaluate_training(WordTask(0), devices, 80)
+    with expect_bug():
+        assert federated.new_accuracy > centralized.new_accuracy - 3
+
+
+@mark_known_bug("fine-tuned-transformer-lost-accuracy")
+def test_true_gradients_on_a_long_slope_are_not_taken_for_a_bias():
+    """The loss is log cosh, which falls linearly up to a distant minimum, as on a plateau."""
+    generator, state = np.random.default_rng(0), {}
+    values = np.float32(generator.normal(0, 0.3, (64, 32)))
+    target = values + generator.normal(0, 10, values.shape)
+    for number in range(1, 61):
+        mean = 3e-4 * generator.normal(np.tanh(target - values), 0.3).ravel()
+        inputs = StepInput({"w": values}, mean, state, number, 3000.0, 20 * np.linalg.norm(mean))
+        step, state = OPTIMIZER.compute_step(inputs)
+        values = np.float32(values + step.reshape(values.shape))
+    assert np.std(values - target) < 8
+    with expect_bug():
+        # It is 0.4 without the rule for biased deltas.
+        assert np.std(values - target) < 1

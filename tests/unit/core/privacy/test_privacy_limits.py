@@ -29,11 +29,8 @@ def test_narrow_metric_range_does_not_reveal_a_device():
         assert (weight, loss) != (100 + 7, 7)
 
 
-@pytest.mark.parametrize(("min_row_fraction", "bound"), [("auto", 5), (1 / 4, 2.5), (1 / 64, 10)])
-@pytest.mark.parametrize("fraction", [1 / 2, 1 / 16, 1 / 64])
-def test_sampled_rows_stay_within_their_multiple_of_the_clip_norm(
-    min_row_fraction, bound, fraction
-):
+def measure_added_norm(min_row_fraction, fraction):
+    """Return what a huge sample adds to the sum, in multiples of the clip norm."""
     tensor = np.full((6400, 24), 1e6, np.float32)
     config = structs.replace(CONFIG, min_row_fraction=min_row_fraction)
     update = parse_update(encode_update({"w": tensor}, fraction), {"w": tensor.shape})
@@ -42,7 +39,22 @@ def test_sampled_rows_stay_within_their_multiple_of_the_clip_norm(
     accumulator.queue_update(update, config, PLAN, **fields)
     accumulator.flush_updates()
     added = accumulator.total / accumulator.entries["a"].weight / PLAN.unit_scale
-    ratio = np.linalg.norm(added) / PLAN.clip_norm
+    return np.linalg.norm(added) / PLAN.clip_norm
+
+
+@mark_known_bug("sampled-rows-exceed-clip-norm")
+def test_sampled_rows_stay_within_the_clip_norm():
+    ratio = measure_added_norm("auto", 1 / 16)
+    with expect_bug():
+        assert ratio <= 1.001
+
+
+@pytest.mark.parametrize(("min_row_fraction", "bound"), [("auto", 5), (1 / 4, 2.5), (1 / 64, 10)])
+@pytest.mark.parametrize("fraction", [1 / 2, 1 / 16, 1 / 64])
+def test_sampled_rows_stay_within_their_multiple_of_the_clip_norm(
+    min_row_fraction, bound, fraction
+):
+    ratio = measure_added_norm(min_row_fraction, fraction)
     assert 0.99 * min(bound, fraction**-0.5) <= ratio <= 1.001 * bound
 
 

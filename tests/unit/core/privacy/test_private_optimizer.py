@@ -16,6 +16,7 @@ from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import flatten_tensors, get_schema
 from testkit.formats import downgrade_config
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.reference.optimizers import compute_private_step
 from tests.unit.core.optimizers.bigram_job import (
     BEST_ACCURACY,
@@ -155,3 +156,15 @@ def test_partial_optimizer_gives_the_same_job_in_python_and_toml(table):
     assert config == convert_job_config({"privacy": BUDGET, "optimizer": table})
     assert config.optimizer.learning_rate == table.get("learning_rate", 0.6)
     assert config.optimizer.decay_rounds == 200
+
+
+@mark_known_bug("private-job-at-full-rate-stays-below-its-best-accuracy")
+@pytest.mark.parametrize("seed", [3, 4])
+def test_converged_job_does_not_dip_after_a_rollback(seed):
+    job = PrivateJob(create_random_model(0.2), config=create_config(fine_tune=False), seed=seed)
+    job.train_rounds(60)
+    job.restore_version(job.version)
+    accuracies = job.train_rounds(40)
+    assert accuracies[-1] > BEST_ACCURACY - 1
+    with expect_bug():
+        assert min(accuracies) > accuracies[0] - 1

@@ -12,6 +12,7 @@ from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
 from rookfl.simulator.virtual.flat_updates import encode_vector
 from rookfl.simulator.virtual.masking import VirtualMaskedSum
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import create_parameters
 from tests.unit.core.aggregation.in_process_job import SECURE, InProcessJob
 
@@ -89,3 +90,11 @@ def test_two_sums_whose_metric_weights_differ_by_one_device_do_not_reveal_its_va
 def test_device_bounds_its_metric_factor(metric_factor, fraction):
     weight = sum_losses([1.0], np.random.default_rng(0), metric_factor).weight
     assert 0.8 <= weight / (TAIL_UNIT * fraction) <= 1
+
+
+@mark_known_bug("secure-sums-have-no-subgroups")
+def test_first_mean_corrects_its_dropout():
+    job = InProcessJob({"w": VALUES}, 1000, **SECURE)
+    mean = publish_losses(job, [("en/0", 500, 480, 1), ("en/3", 500, 120, 3)])
+    with expect_bug():
+        assert mean == pytest.approx(2, abs=0.02)

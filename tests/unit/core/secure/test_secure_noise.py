@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from rookfl.tensors.control_variates import CONTROL_PREFIX
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.core.aggregation.in_process_job import SECURE, InProcessJob
 
 DEVICE_COUNT = 24
@@ -187,3 +188,13 @@ def test_shared_layer_stays_equal_for_any_sparsity_and_word_size(seed):
     deltas = create_deltas(generator, is_used, generator.integers(2))
     job.publish_round([dict.fromkeys("ab", item["w"]) for item in deltas], [4] * DEVICE_COUNT)
     np.testing.assert_array_equal(job.model["a"], job.model["b"])
+
+
+@mark_known_bug("secure-noise-filter-freezes-small-deltas")
+@pytest.mark.parametrize("shape", [(256,), (256, 256)], ids=["vector", "masked_matrix"])
+def test_small_deltas_are_distinguished_from_zeros(shape):
+    is_used = np.random.default_rng(2).random(shape) < 0.5
+    plain, secure = compute_plain_and_secure_steps(1e-5 * is_used)
+    assert ((plain != 0) == is_used).mean() > 0.99
+    with expect_bug():
+        assert ((secure != 0) == is_used).mean() > 0.99

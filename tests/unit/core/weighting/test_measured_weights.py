@@ -20,6 +20,7 @@ from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.settings.secure import SecureAggregationConfig
 from rookfl.core.weighting.completion import estimate_completion_rates
 from rookfl.storage.state.records import encode_record
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.reference.weights import check_weights
 from tests.unit.core.weighting.measured_fleet import Fleet, Group
 
@@ -39,7 +40,14 @@ def test_group_that_drops_out_regains_its_share_whatever_reveals_it(difference):
     assert shares[1] == pytest.approx(0.5, abs=0.035)
 
 
+@mark_known_bug("overlapping-speeds-hide-dropout")
 def test_groups_with_overlapping_speeds_regain_their_shares():
+    shares = Fleet(Group(), Group(completion_rate=0.35, training=55)).run_rounds()
+    with expect_bug():
+        assert shares[1] == pytest.approx(0.5, abs=0.035)
+
+
+def test_groups_with_overlapping_speeds_and_exact_interruption_rates_regain_their_shares():
     groups = Group(period_count=8), Group(completion_rate=0.35, training=55, period_count=8)
     assert Fleet(*groups).run_rounds()[1] == pytest.approx(0.5, abs=0.035)
 
