@@ -3,8 +3,7 @@
     python -m experiments.difference_downloads default on,exact,off,chain=1,single=1,variants=3
 
 `on` and `off` are `download_differences`. Every other arm has the download times of `on`: `exact`
-trains plain copies, and the rest train their own copies at a fixed spacing. `initial=0` is `on`
-with a plain version 0.
+trains plain copies, and the rest train their own copies at a fixed spacing.
 """
 
 import json
@@ -37,10 +36,6 @@ class CopyArms:
 
     def create_variants(self, parent, spacing):
         kind, _, value = self.arm.partition("=")
-        if parent is None:
-            # `initial` sets the spacing of version 0, whatever its model.
-            spacing = {"initial": float(value or 0), "on": spacing}.get(kind, 0.0)
-            return super().create_variants(None, spacing)
         self.spacings.append(spacing)
         if kind == "chain":
             return [self.advance_chain(parent, float(value))]

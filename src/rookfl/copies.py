@@ -26,8 +26,6 @@ _MIN_DEVIATION_FRACTION = 0.25
 _SMALL_TENSOR_FRACTION = 1 / 8
 # If int8 cannot hold a block on a grid this much coarser than asked for, it has no variants.
 _MAX_SPACING_EXCESS = 1.5
-# The unit of a random version 0's grids, as a fraction of a block's RMS. The first step is larger.
-_INITIAL_STEP_FRACTION = 0.25
 # A scale keeps 3 bits of its mantissa, so that it compresses too.
 _SCALE_MASK = 2**20 - 1
 _MAX_FLOAT = float(np.finfo(np.float32).max)
@@ -35,10 +33,10 @@ _MAX_FLOAT_BITS = 0x7F7FFFFF
 
 
 class ModelStep:
-    """A published model and its parent, from the bytes of both. A random version 0 has none."""
+    """A published model and its parent, from the bytes of both."""
 
     def __init__(
-        self, config: JobConfig, content: bytes, parent_content: bytes | None, lookahead: float = 0
+        self, config: JobConfig, content: bytes, parent_content: bytes, lookahead: float = 0
     ) -> None:
         """`lookahead` is the model's `VersionRecord.copy_lookahead`."""
         self._lookahead = lookahead
@@ -46,23 +44,19 @@ class ModelStep:
         roles = resolve_roles(config, self._model, get_metadata(content))
         exact_tensors = find_exact_tensors(config, self._model, roles, is_download=True)
         self._shapes = select_quantized_tensors(get_schema(self._model), exact_tensors)
-        parent = self._model if parent_content is None else view_tensors(parent_content)
+        parent = view_tensors(parent_content)
         self._parent = {
             name: parent[name].ravel()
             for name, tensor in self._model.items()
             if roles[name] == "trained" and is_float_tensor(tensor) and tensor.size
         }
-        self._is_initial = parent_content is None
         self._deviations = {name: self._measure_deviations(name) for name in self._parent}
 
     def _measure_deviations(self, name: str) -> Deviations:
         """Return the unit of each block's grid. 0 selects the finest grid."""
         tensor, parent = self._model[name], self._parent[name]
         is_vector, values = tensor.size <= max(tensor.shape, default=1), tensor.ravel()
-        if self._is_initial:
-            # A vector may be a constant gain.
-            parent = values if is_vector else _create_zeros(values.size)
-        elif is_vector and not parent.any():
+        if is_vector and not parent.any():
             # The first step of a bias can be far larger than its later ones.
             parent = values
         return _measure_steps(values, parent)
@@ -99,19 +93,14 @@ class ModelStep:
         return blocks
 
     def _compute_spacings(self, name: str, grid: Grid) -> Deviations:
-        fraction = _INITIAL_STEP_FRACTION if self._is_initial else 1.0
-        return grid.spacing * fraction * self._deviations[name]
+        return grid.spacing * self._deviations[name]
 
 
 def compile_copy_kernels() -> None:
-    values = _create_zeros(1)
+    # It is read-only like a model's tensors, so the kernels need one signature.
+    values = np.frombuffer(bytes(4), np.float32)
     blocks = np.zeros(get_blocks_shape(1, "int8"), np.uint8)
     _quantize_values(values, values, _measure_steps(values, values), 0.0, NO_VARIANT, blocks)
-
-
-def _create_zeros(count: int) -> FloatVector:
-    """The result is read-only like a model's tensors, so the kernels need one signature."""
-    return np.frombuffer(bytes(4 * count), np.float32)
 
 
 def _round_values(values: NDArray[np.float32], max_spacing: float) -> NDArray[np.float32]:
@@ -160,16 +149,18 @@ def _quantize_values(
         for index in range(block_values.size):
             value = np.float64(block_values[index])
             targets[index] = value + extrapolation * (value - np.float64(block_parent[index]))
-        largest = 0.0
+        largest, has_zero = 0.0, False
         for index in range(block_values.size):
             largest = max(largest, abs(targets[index]))
+            has_zero |= targets[index] == 0
         if largest == 0:
             continue
         scale, stride, phase = 127 * spacings[block], 1, 0
         if variant != NO_VARIANT:
             scale /= VARIANT_COUNT
             # The nearest code of a variant may be one beyond the nearest of all.
-            if largest * (127 / 126) <= _MAX_SPACING_EXCESS * scale:
+            # Only one variant has a code for 0, and a pruned value must stay 0.
+            if not has_zero and largest * (127 / 126) <= _MAX_SPACING_EXCESS * scale:
                 largest, stride, phase = largest * (127 / 126), VARIANT_COUNT, variant
         bits = int(np.float32(min(max(largest, scale), _MAX_FLOAT)).view(np.int32))
         bits = min((max(bits, 1) + _SCALE_MASK) & ~_SCALE_MASK, _MAX_FLOAT_BITS)

@@ -29,16 +29,11 @@ _SCALE_MARGIN = 1.14
 _MAX_SPACING_EXCESS = 1.5
 # A grid widens by this fraction per unit of `copy_lookahead`.
 _STEP_INCREASE = 0.25
-# The load's version 0 is random, so a large cohort trains it on this grid, in multiples of its RMS.
-_INITIAL_SPACING = 0.75
-_MIN_INITIAL_COHORT_SIZE = 300
 
 
 def create_model_step(index: HistoryIndex, version: int) -> ModelStep:
     models, lookahead = index.history.models, _get_lookahead(index, version)
-    return ModelStep(
-        index.run.config, models[version], models[version - 1] if version else None, lookahead
-    )
+    return ModelStep(index.run.config, models[version], models[version - 1], lookahead)
 
 
 def _get_lookahead(index: HistoryIndex, version: int) -> float:
@@ -87,11 +82,7 @@ def check_trained_copies(
 
 
 def _get_copy_spacing(index: HistoryIndex, version: int) -> float:
-    """The round that published `version` chose it. A rollback has only a plain copy."""
-    if version == 0:
-        config = index.run.config
-        is_coarse = config.cohort_size >= _MIN_INITIAL_COHORT_SIZE and not config.privacy
-        return _INITIAL_SPACING if is_coarse else 0.0
+    """The round that published `version` chose it. Any other version has only a plain copy."""
     attempt = next((item for item in index.attempts.values() if item.version == version), None)
     if attempt is None:
         return 0.0

@@ -90,7 +90,7 @@ def check_downloads(index: HistoryIndex) -> Violations:
                 contents[digest], encodings[digest] = copy, encoding
                 plain_digests.add(digest)
                 unknown_digests.remove(digest)
-        if unknown_digests:
+        if unknown_digests and version:
             for copy in iterate_coarse_copies(create_model_step(index, version)):
                 if (digest := _compute_digest(copy)) in unknown_digests:
                     contents[digest], encodings[digest] = copy, "int8"

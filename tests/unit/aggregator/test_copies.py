@@ -142,3 +142,12 @@ def test_copies_of_an_average_extrapolate_only_its_trained_tensors():
         point = 3 * model[name] - 2 * parent[name]
         assert np.abs(np.mean([copy[name] for copy in copies], 0) - point).max() < 1.2 * STEP
     np.testing.assert_array_equal(copies[0]["running_var"], model["running_var"])
+
+
+@pytest.mark.parametrize("lookahead", [0.0, 2.0])
+def test_pruned_values_stay_zero_in_every_variant(lookahead):
+    mask = np.random.default_rng(1).random(2**16) < 0.9
+    parent, model = (encode_tensors({"w": mask * item["w"]}) for item in create_versions(2))
+    for content in encode_variants(ModelStep(JobConfig(), model, parent, lookahead), 3.0):
+        assert not decode_quantized(content)["w"][~mask].any()
+        assert apply_difference(encode_difference(content), None, len(content)) == content

@@ -176,7 +176,7 @@ class FileDeriver:
         self, job_id: str, record: VersionRecord, parent: VersionRecord, settings: CopySettings
     ) -> ModelStep:
         content = await self._caches.load_model(job_id, record)
-        parent_content = None if parent == record else await self._caches.load_model(job_id, parent)
+        parent_content = await self._caches.load_model(job_id, parent)
         arguments = settings.config, content, parent_content, record.copy_lookahead or 0
         return await asyncio.to_thread(ModelStep, *arguments)
 

@@ -121,13 +121,11 @@ class TrackedCohort:
             for key, time in self._downloading_members.items()
         )
 
-    def estimate_prefetch_seconds(self, config: JobConfig, late_share: float = 0.0) -> float:
+    def estimate_prefetch_seconds(self, config: JobConfig) -> float:
         distorted = self._find_distorted_members()
         reports = [status.report for key, status in self._statuses.items() if key not in distorted]
         speeds = [report.download_bytes_per_second for report in reports if report]
-        return pipeline.estimate_prefetch_seconds(
-            config, speeds, len(reports), self.prefetch_size, late_share
-        )
+        return pipeline.estimate_prefetch_seconds(config, speeds, len(reports), self.prefetch_size)
 
     def list_members(self) -> list[Member]:
         """Return the members in the cohort's order."""

@@ -158,10 +158,7 @@ class RoundOpener:
             return True
         waited_seconds = self._view.clock.get_time() - invited.phase_started_at
         is_settled = asyncio.get_running_loop().time() >= cohort.present_since + _SETTLING_SECONDS
-        seconds = cohort.estimate_prefetch_seconds(
-            job.config, pipeline.get_late_share(job, invited)
-        )
-        return is_settled and waited_seconds >= seconds
+        return is_settled and waited_seconds >= cohort.estimate_prefetch_seconds(job.config)
 
     async def _cancel_absent_cohorts(self, snapshot: Snapshot, job: Job) -> None:
         """A round whose devices have left would fail, but only at its deadline."""
@@ -191,8 +188,6 @@ class RoundOpener:
         early_plan = await self._take_early_plan(job, round_)
         plan, device_classes, budget = early_plan or await self._plan_round(job, cohort, task)
         budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
-        if budget and not cohort.has_prefetched() and pipeline.get_late_share(job, round_):
-            budget = structs.replace(budget, opens_early=True)
         attempt_keys, holder_policy, base_counts, noise = await protocol.finish_setup(job)
         plan = task.add_slices(job, plan, holder_policy) if holder_policy else plan
         timer.end_step("plan")

@@ -32,8 +32,6 @@ NEAR_PREVIEW = Grid(2.5, extrapolation=0.6)
 FAR_PREVIEW = Grid(8.0, extrapolation=0.6)
 
 SPACINGS = (0.0, 0.5, 0.75, 1.0, 1.5, 2.0, 2.5, 3.0)
-# Of a random version 0. It has no step, so the unit is a fraction of its values' own RMS.
-INITIAL_SPACING = 3.0
 # A job needs this fraction more rounds, times the square of the spacing.
 _ROUND_COST = 0.007
 _SLOW_QUANTILE = 0.02
@@ -60,11 +58,8 @@ def has_differences(config: JobConfig) -> bool:
 
 
 def find_parent(records: Sequence[VersionRecord], record: VersionRecord) -> VersionRecord | None:
-    """Return the version whose step to `record` sets its grids, if the consecutive `records` do.
-
-    A version 0 with coarse copies is its own parent.
-    """
-    index = max(0, record.version - 1) - records[0].version
+    """Return the version whose step to `record` sets its grids, if the consecutive `records` do."""
+    index = record.version - 1 - records[0].version
     has_parent = record.copy_spacing is not UNSET and index >= 0 and not records[index].is_lost
     return records[index] if has_parent else None
 

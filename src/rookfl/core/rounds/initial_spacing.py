@@ -14,12 +14,13 @@ from numpy.typing import NDArray
 from rookfl.core.aggregation.convergence import get_work_level
 from rookfl.core.optimizers.whitening import view_as_tall_matrix
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
-from rookfl.core.rounds.downloads import INITIAL_SPACING, VARIANT_COUNT, has_differences
+from rookfl.core.rounds.downloads import VARIANT_COUNT, has_differences
 from rookfl.core.settings.optimizer import AdaptiveConfig
 from rookfl.tensors import Tensors, decode_tensors, is_float_tensor
 
 # The variants' errors cancel only if each has about the same weight in the round.
 _MIN_COHORT_SIZE = 100 * VARIANT_COUNT
+INITIAL_SPACING = 3.0
 _MAX_ROW_COUNT = 8192
 _MAX_COLUMN_COUNT = 256
 _STANDARD_ERROR_COUNT = 5

@@ -27,8 +27,6 @@ _MARGIN_REPORT_COUNT = 500
 _PREFETCH_LATENCY_SECONDS = 0.5
 _MAX_PREFETCH_SECONDS = 30.0
 _MAX_PREFETCH_DEADLINE_FRACTION = 0.2
-# With more, the late devices would count as an overrun.
-_EARLY_ROUND_COUNT = 2
 # Fewer reports say little about the slow devices, because the fast ones report first.
 _MIN_REPORT_FRACTION = 0.25
 # The shortest of this many rounds predicts the next. An early invitation only makes devices wait,
@@ -186,16 +184,11 @@ def is_same_selection(before: Job, after: Job) -> bool:
 
 
 def estimate_prefetch_seconds(
-    config: JobConfig,
-    speeds: Sequence[float],
-    prefetcher_count: int,
-    prefetch_size: int,
-    late_share: float = 0.0,
+    config: JobConfig, speeds: Sequence[float], prefetcher_count: int, prefetch_size: int
 ) -> float:
     """Return the time from an invitation until all but the slowest devices have the model.
 
     `speeds` are the reported download speeds of a cohort in which `prefetcher_count` can report.
-    At least `late_share` of them are not waited for.
     """
     if not prefetcher_count:
         return 0.0
@@ -205,7 +198,7 @@ def estimate_prefetch_seconds(
     if len(speeds) < _MIN_REPORT_FRACTION * prefetcher_count:
         return max_seconds
     # At least one device is left out, so that a single straggler delays no cohort.
-    index = min(math.ceil(max(1 - _SLOW_QUANTILE, late_share) * len(speeds)), len(speeds) - 1)
+    index = min(math.ceil((1 - _SLOW_QUANTILE) * len(speeds)), len(speeds) - 1)
     transfer_seconds = prefetch_size / sorted(speeds)[index]
     margin = _PREFETCH_MARGIN * min(1.0, _MARGIN_REPORT_COUNT / len(speeds))
     seconds = (1 + margin) * transfer_seconds + _PREFETCH_LATENCY_SECONDS
@@ -213,19 +206,6 @@ def estimate_prefetch_seconds(
     # reports alone, with a budget that cuts off the slow devices.
     missing_fraction = max(0, prefetcher_count - len(speeds) - 1) / prefetcher_count
     return min(max_seconds, max(seconds, missing_fraction**2 * max_seconds))
-
-
-def get_late_share(job: Job, invited: Round) -> float:
-    """Return the share of the cohort that may still be prefetching when its round opens.
-
-    No earlier round hides the first cohorts' prefetch, and later steps erase a random model's first
-    ones. Those rounds therefore spend half of their spare devices (journal/shorter-rounds.md).
-    """
-    first = job.recent_versions[0]
-    is_random = first.version == 0 and bool(first.copy_spacing)
-    if not is_random or invited.evaluation_id or len(job.ended_rounds) >= _EARLY_ROUND_COUNT:
-        return 0.0
-    return (1 - job.config.quorum / invited.invited_count) / 2
 
 
 def estimate_round_seconds(job: Job) -> float:

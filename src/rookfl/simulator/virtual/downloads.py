@@ -14,8 +14,8 @@ _PLAIN_BITS = 8.25
 # Per value, as measured on the large preset around its 24th version.
 _FAR_PREVIEW_BITS = 3.1
 _CATCH_UP_BITS = 2.3
-# What the first cohorts prefetch of version 0, by whether its copies are coarse.
-_FIRST_PREFETCH_BITS = {False: (7.3, 7.3, 7.3), True: (2.5, 2.8, 1.3)}
+# The first cohorts prefetch the compressed plain copy of version 0.
+_FIRST_COHORT_COUNT, _FIRST_PREFETCH_BITS = 3, 7.3
 
 
 class VirtualDownloads:
@@ -27,8 +27,7 @@ class VirtualDownloads:
         self.model_size, self._round_seconds = round(plain_size * 32 / _PLAIN_BITS), math.inf
         round_count, spacing = len(timeline.ended_rounds), timeline.copy_spacing
         if downloads.has_differences(config):
-            first_bits = _FIRST_PREFETCH_BITS[timeline.has_initial_spacing]
-            bits = first_bits[round_count] if round_count < len(first_bits) else _FAR_PREVIEW_BITS
+            bits = _FIRST_PREFETCH_BITS if round_count < _FIRST_COHORT_COUNT else _FAR_PREVIEW_BITS
             self.prefetch_size = plain_size * bits / _PLAIN_BITS
             self.slow_size = self._fast_size = 0
         if downloads.has_differences(config) and spacing is not None:

@@ -31,7 +31,6 @@ from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.manifest import RoundPlan, decode_manifest
 from rookfl.core.records.outliers import count_outliers
 from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
-from rookfl.core.rounds.initial_spacing import set_initial_spacing
 from rookfl.core.tensor_roles import decode_model, select_tensors
 from rookfl.core.versions.publication import (
     InvalidRoundError,
@@ -113,12 +112,9 @@ class VirtualJob:
         self.timeline = Timeline(seed)
         self.set_latest(create_initial_version("virtual", config, initial_model, metadata))
         self.timeline.tensor_lengths = [tensor.size for tensor in self.model.values()]
-        record = set_initial_spacing(self.latest.record, self.latest.blobs)
-        self._copies = self.create_variants(None, record.copy_spacing or None)
-        self.timeline.has_initial_spacing = bool(self._copies)
 
     def set_latest(self, publication: Publication) -> None:
-        self.latest, self._copies = publication, []
+        self.latest, self._copies = publication, list[Tensors]()
         content = publication.blobs[publication.record.model_digest]
         self.model, self.roles = decode_model(self.config, content)
         self.manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
@@ -212,12 +208,12 @@ class VirtualJob:
         relaxation = choose_relaxation(self.config, self.manifest, self.last_round)
         return plan_round(self.config, self.manifest.learning_state, members, budget, relaxation)
 
-    def create_variants(self, parent: Publication | None, spacing: float | None) -> list[Tensors]:
+    def create_variants(self, parent: Publication, spacing: float | None) -> list[Tensors]:
         """Return the coarse copies of the latest model that phones train, if any."""
         if not spacing:
             return []
         record = self.latest.record
-        parent_content = parent.blobs[parent.record.model_digest] if parent else None
+        parent_content = parent.blobs[parent.record.model_digest]
         content = self.latest.blobs[record.model_digest]
         step = ModelStep(self.config, content, parent_content, record.copy_lookahead or 0)
         files = [step.encode_copy(Grid(spacing, variant=index)) for index in range(VARIANT_COUNT)]

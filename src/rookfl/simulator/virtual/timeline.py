@@ -71,7 +71,6 @@ class Timeline:
         self.tensor_lengths = [PARAMETER_COUNT]
         # Of the version that the next round trains. None for the first one.
         self.copy_spacing: float | None = None
-        self.has_initial_spacing = False
 
     def open_round(
         self,

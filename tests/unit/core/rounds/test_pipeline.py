@@ -12,7 +12,6 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds.pipeline import (
     estimate_prefetch_seconds,
-    get_late_share,
     get_selection_time,
     is_same_selection,
 )
@@ -83,18 +82,3 @@ def test_large_cohort_is_not_invited_around_a_close(invited_count, prefetch_seco
         prefetch_seconds=prefetch_seconds,
     )
     assert get_selection_time(job, 100) == pytest.approx(expected_time)
-
-
-@pytest.mark.parametrize(
-    ("spacing", "ended_count", "quorum", "expected_seconds"),
-    [(3.0, 0, 500, 2), (3.0, 1, 500, 2), (3.0, 2, 500, 20), (3.0, 0, 800, 20), (0.0, 0, 500, 20)],
-)
-def test_only_the_first_rounds_of_a_random_model_open_before_the_slow_prefetches(
-    spacing, ended_count, quorum, expected_seconds
-):
-    record = VersionRecord(0, 0, "m", "d", 1, None, None, copy_spacing=spacing)
-    job = create_job("job", "salt", JobConfig(cohort_size=1000, quorum=quorum), record, 0)
-    job = msgspec.structs.replace(job, ended_rounds=(Round(1, Phase.PUBLISHED, 0),) * ended_count)
-    share = get_late_share(job, Round(3, Phase.INVITED, 0, invited_count=1000))
-    seconds = estimate_prefetch_seconds(job.config, [1e5] * 200 + [1e6] * 800, 1000, SIZE, share)
-    assert seconds == 1.125 * expected_seconds + 0.5
