@@ -204,7 +204,7 @@ async def test_urls_name_the_cdn_and_a_device_falls_back_to_its_entry_urls(tmp_p
             assert compute_digest(content) == phone.assignment.model.digest
 
 
-async def test_first_cohort_prefetches_coarse_copies_of_a_random_model(create_job):
+async def test_first_cohort_prefetches_the_plain_copy_of_a_model_that_looks_random(create_job):
     matrix = draw_values(0, 1)["w"].reshape(-1, 128)
     settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
     settings |= {"optimizer": AdaptiveConfig(), "selection_timeout_seconds": 1}
@@ -215,9 +215,8 @@ async def test_first_cohort_prefetches_coarse_copies_of_a_random_model(create_jo
     for phone in phones:
         file = phone.assignment.download
         assert (file.digest, file.difference) == (phone.prefetch.digest, None)
-        assert 8 * phone.prefetch.difference.size / VALUE_COUNT < 3
         copy = decode_quantized(await phone.client.download_model(file))
-        assert 0.2 < (copy["w"] - matrix).std() < 0.25
+        assert (copy["w"] - matrix).std() < 0.01
 
 
 async def test_difference_is_served_after_a_change_of_frozen_tensors(create_job):
