@@ -11,6 +11,7 @@ That assumed that the bias enters the logits once, with the factor 1, and it byp
 **Fix.** The rule is deleted. `core/legacy/format_6.py` keeps it to verify stored versions.
 The rule had hidden a fault of the reference optimizer, which limited the amplification of a vector's values as it does for a matrix's rows. The product never has.
 
-**Cost.** None for a model without such a bias, like the synthetic presets. On the small real-text LSTM, a paired run with all of [these changes](trained-model-gets-coarse-first-copy.md) reached its target in 21.4 rounds instead of 22.0, so no cost shows. Pooled runs had credited the rule with up to 0.2 points at round 20, and 0.5 on the 8 MB LSTM, which was not run again.
+**Cost.** None for a model without such a bias, like the synthetic presets. On the small real-text LSTM, two paired runs of `python -m experiments.round_length lstm-small SEED 30 15.44` (seeds 21 and 22) took 21.4 and 22.5 rounds instead of 22.0 and 21.2, which is within their noise.
+They took 157 and 166 s instead of 142 and 135, mostly for [the plain version 0](trained-model-gets-coarse-first-copy.md). Pooled runs had credited the rule with up to 0.2 points at round 20, and 0.5 on the 8 MB LSTM, which was not run again.
 
 **Tests.** `tests/unit/core/optimizers/test_first_step.py`, and for stored versions `tests/fixtures/test_format_6_variants.py`.

@@ -51,9 +51,10 @@ def _create_optimizer(config: JobConfig) -> ServerOptimizer:
     return AdaptiveOptimizer(**vars(optimizer)) if is_adaptive else optimizer
 
 
-def advance_learning_state(*arguments: Any) -> LearningState:
+def advance_learning_state(*arguments: Any, **options: Any) -> LearningState:
     """Without `norm_bounds`, the next plan clips at the typical norm."""
-    return structs.replace(planning.advance_learning_state(*arguments), norm_bounds=UNSET)
+    state = planning.advance_learning_state(*arguments, **options)
+    return structs.replace(state, norm_bounds=UNSET)
 
 
 class Format6Derivation(Derivation):
