@@ -1,6 +1,8 @@
 """An `[artifact_store]` on SeaweedFS behind nginx, and the guide in docs/artifacts.md."""
 
 import asyncio
+import contextlib
+import os
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
@@ -15,6 +17,7 @@ from rookfl.core.records.releases import Release, ReleasedModel
 from rookfl.protocol.cdn import create_file_cipher
 from rookfl.storage.objects import ObjectStore
 from rookfl.storage.state.local_status import LocalStatus
+from rookfl.system.errors import ObjectStoreError
 from rookfl.tensors import compute_digest, decode_tensors
 from testkit.cdn import run_cdn
 from testkit.compilation import compile_nodes
@@ -115,8 +118,11 @@ async def test_failing_store_is_named_and_delays_only_new_releases(job, deployme
     assert (await operator.withdraw_release(job.job_id, 1)).releases[-1].model is None
 
 
-async def test_only_old_objects_of_this_cluster_without_a_release_expire(s3_url, monkeypatch):
+async def test_damaged_release_is_repaired_and_only_old_own_objects_without_a_release_expire(
+    s3_url, s3_server, monkeypatch
+):
     monkeypatch.setattr(bucket, "_CHECK_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr("rookfl.storage.objects.RETRY_SECONDS", 0)
     model = ReleasedModel("job", 0, compute_digest(b"model"), 5)
     node = SimpleNamespace(name="aggregator")
     job = SimpleNamespace(job_id="job", releases=[Release(1, model)])
@@ -134,13 +140,19 @@ async def test_only_old_objects_of_this_cluster_without_a_release_expire(s3_url,
     )
     for key in (round_key, foreign_key):
         store.write_object(key, b"content")
+    store.write_object(released_key, content := os.urandom(32))
+    s3_server.flip_bit(content)
+
+    def is_repaired():
+        with contextlib.suppress(ObjectStoreError):
+            return store.read_object(released_key)
 
     async def load_file(file):
         return b"model"
 
     task = asyncio.create_task(bucket.ArtifactBucket(view, cdn, s3_url).run(load_file))
     try:
-        await wait_until(lambda: store.read_object(released_key))
+        await wait_until(is_repaired)
         objects = store.list_objects("v1")
         assert objects.pop(round_key)
         monkeypatch.setattr(bucket, "_OBJECT_LIFETIME_SECONDS", -10)

@@ -15,7 +15,7 @@ from rookfl.aggregator.downloads.cdn import CdnOrigin, FileId
 from rookfl.core.records.releases import ReleasedModel, list_pinned_files
 from rookfl.protocol.device import CDN_FILE_PATH
 from rookfl.protocol.errors import ProtocolError, RefusalError
-from rookfl.storage.objects import FileMetadata, ObjectStore
+from rookfl.storage.objects import DamagedObjectError, FileMetadata, ObjectStore
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.errors import ObjectStoreError
 from rookfl.system.tasks import start_daemon_thread, start_task
@@ -119,7 +119,10 @@ class ArtifactBucket:
         self._verified_objects = verified
         for key in files.keys() - verified.keys():
             job_id, file = files[key]
-            stored = await self._run_request(self._store.read_object, key)
+            try:
+                stored = await self._run_request(self._store.read_object, key)
+            except DamagedObjectError:
+                stored = None
             if stored and await self._cdn.is_file_intact(file.served_file.digest, stored.content):
                 verified |= {key: objects[key]} if key in objects else {}
                 continue
