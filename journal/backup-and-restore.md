@@ -79,3 +79,5 @@ The version's record proves the digest. Coordinators delete what a job does not 
 
 `tests/integration/cluster/backup/backup_machine.py` runs seeded commands on a real cluster: rounds, releases across two jobs, pins, prunes, archives, backups, older copies, damage, expiries, restores and a salvage.
 Its model holds what the operator API showed at each successful command. After every step, each directory must still have that. A refusal must be one that names another directory, where the backup must then succeed.
+Two seeds of 54 steps run in CI, on a directory and on SeaweedFS. Seeds 0 to 2 all fail on the code from before these fixes, and seeds 3 to 11 found nothing more after them.
+It has no races, no private job and no retention policy, which have their own tests.

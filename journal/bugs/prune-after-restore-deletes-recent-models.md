@@ -9,6 +9,7 @@ runs).
 
 **Fix.** `job prune`, `job archive` and `backup expire` refuse a skipped `--before`, and name the versions on both sides. Every other subtraction from a version in the
 source was read. Each is on the parent of a trained version, on `recent_versions`, which a restore empties, or a bound that `VersionNumbering` then converts.
+That search missed [an addition](skipped-version-shows-other-metrics.md), which a tester found.
 
 **Cost and limits.** Such a script fails for the first N rounds after a restore.
 

@@ -3,7 +3,7 @@
 Status: fixed
 
 An independent tester (a model) damaged both copies of a release record, and salvaged into the periodic backup. The command exited with 1, but the backup's releases had
-gone from `[1]` to `[]` (3 of 3 runs). A lead said the same of the guard's flags and the provenance, which a test confirmed.
+gone from `[1]` to `[]` (3 of 3 runs). A test showed the same for the guard's flags.
 
 **Cause.** A later round or version counted as proof that the whole record was later, but a salvage can join a new round record with an old or empty release or quality
 record.

@@ -20,7 +20,7 @@ from rookfl.cli.common.paths import check_existing_directory
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
-    from rookfl.client.operator.versions import Archive
+    from rookfl.cluster.archive import DirectoryArchive
     from rookfl.core.versions.verification import VerificationResult
 
 
@@ -60,12 +60,10 @@ async def verify_job(
     job = await client.get_job(await resolve_job_id(client, job_id))
     first_version = 0
     if job.first_manifest_version and not (archive or selected_versions):
-        first_version = min(
-            job.numbering.offset_version(job.first_manifest_version, 1), job.latest.version
-        )
+        first_version = job.numbering.offset_version(job.first_manifest_version, 1)
         typer.echo(f"warning: the versions below {first_version} need --archive", err=True)
     versions = selected_versions or range(first_version, job.latest.version + 1)
-    if versions[-1] > job.latest.version:
+    if versions and versions[-1] > job.latest.version:
         raise CommandError(
             f"version {versions[-1]} is not published; "
             f"the latest version of job {job.job_id!r} is {job.latest.version}"
@@ -102,20 +100,21 @@ async def _verify_versions(
     client: "OperatorClient",
     job_id: str,
     versions: Iterable[int],
-    archive: "Archive | None",
+    archive: "DirectoryArchive | None",
     is_quiet: bool,
 ) -> VerificationReport:
-    from rookfl.client.http.transport import TransportError
     from rookfl.core.versions.verification import VerificationError
-    from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
+    from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
 
     report = VerificationReport(job_id)
     blob_cache: dict[str, bytes] = {}
     for version in versions:
         try:
             result = await client.verify_version(job_id, version, blob_cache, archive)
-        except TransportError:
-            # An unreachable cluster says nothing about the version.
+            if archive and archive.has_damaged_blob(job_id, version):
+                raise VerificationError("the archive's copy of one of its blobs is damaged")
+        except RetryableError:
+            # An unreachable or unavailable cluster says nothing about the version.
             raise
         except (VerificationError, ProtocolError) as error:
             # Nor does the operator's token.

@@ -16,7 +16,7 @@ class VersionNumbering:
         return any(start <= version < end for start, end in self.gaps)
 
     def describe_gap(self, version: int) -> str | None:
-        """Return why `version` is no bound for a deletion, or None unless it is skipped."""
+        """Return the end of a refusal of `version`, or None unless it is skipped."""
         for start, end in self.gaps:
             if start <= version < end:
                 return (

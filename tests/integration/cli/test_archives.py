@@ -2,17 +2,19 @@
 
 import asyncio
 import json
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec import structs
 
+from rookfl.cli.verify import _verify_versions
 from rookfl.cluster.backup.expiry import expire_blobs
 from rookfl.cluster.backup.files import read_backup
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.settings.privacy import PrivacyConfig
-from rookfl.protocol.errors import RefusalError
+from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
@@ -39,6 +41,24 @@ async def test_second_archive_directory_is_not_taken_for_a_copy(create_job, tmp_
         assert "warning" not in await archive_manifests("first", 2)
     assert "already archived" in await archive_manifests("second", 2, expected_code=1)
     assert "keep the earlier archive" in await archive_manifests("second", 3)
+
+
+async def test_damaged_blob_in_the_archive_is_not_taken_for_a_pruned_one(create_job, tmp_path):
+    job = await create_job(1, 1, verifiable_version_count=1)
+    record = (await publish_versions(job, 1))[1]
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    for _ in range(2):
+        await job.operator.roll_back_job(job.job_id, 0)
+    (tmp_path / "blobs" / job.job_id / "1" / record.sum_digest).write_bytes(b"damaged")
+
+    output = await run_command(job, "verify", job.job_id, f"--archive={tmp_path}", expected_code=1)
+    assert "Version 1: FAILED: the archive's copy" in output and "1 failed" in output
+
+
+async def test_unavailable_cluster_fails_no_version():
+    client = Mock(verify_version=AsyncMock(side_effect=UnavailableError("no majority")))
+    with pytest.raises(UnavailableError):
+        await _verify_versions(client, "job", [0], None, is_quiet=True)
 
 
 async def test_metrics_omit_archived_versions(create_job, tmp_path):

@@ -114,6 +114,8 @@ async def print_metrics(
     stop = job.latest.version
     if version is not None and version >= stop:
         raise CommandError(f"version {version} has no metrics until {version + 1} is published")
+    if version is not None and (gap := job.numbering.describe_gap(version)):
+        raise CommandError(f"--version is {version}, {gap}")
     children = job.numbering.list_indices(max(1, job.first_manifest_version), stop + 1)
     recent = [job.numbering.get_version(index - 1) for index in children[-_PRINTED_VERSION_COUNT:]]
     versions = recent if version is None else [version]

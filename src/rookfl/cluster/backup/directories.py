@@ -35,6 +35,8 @@ class BackupDirectory(ABC):
 
     def __init__(self, address: str) -> None:
         self._address = address
+        # Those whose last `read_blob` has found a file, and no intact content.
+        self.damaged_blobs = set[BlobId]()
 
     def __str__(self) -> str:
         return self._address
@@ -55,6 +57,8 @@ class BackupDirectory(ABC):
 
     def read_blob(self, blob_id: BlobId) -> bytes | None:
         """Return None if the blob is absent or damaged. Raise if its state is unknown."""
+        self.damaged_blobs.discard(blob_id)
+        is_damaged = False
         # Most blobs are manifests, which are compressed.
         for suffix in (COMPRESSED_SUFFIX, ""):
             name = _format_blob_name(blob_id) + suffix
@@ -66,10 +70,13 @@ class BackupDirectory(ABC):
                 except OSError as error:
                     if error.errno not in _DAMAGE_ERROR_NUMBERS:
                         raise
-                    continue
-                content = decode_blob(stored, self.format_path(name), blob_id.digest)
-                if content is not None:
-                    return content
+                else:
+                    content = decode_blob(stored, self.format_path(name), blob_id.digest)
+                    if content is not None:
+                        return content
+                is_damaged = True
+        if is_damaged:
+            self.damaged_blobs.add(blob_id)
         return None
 
     def list_blobs(self, job_id: str) -> dict[BlobId, FileMetadata]:

@@ -73,7 +73,9 @@ def expire_blobs(
             raise ClusterError(f"--before is {before_version}, {gap}")
         expired_blobs: list[BlobId] = []
         for record in versions:
-            digests = record.permanent_digests if keep_models else [record.manifest_digest]
+            # This directory may have an intact copy of a model that the restore's source lacked.
+            is_model_kept = keep_models or record.version in (job.omitted_versions or ())
+            digests = record.permanent_digests if is_model_kept else [record.manifest_digest]
             expired_digests = set(record.digests) - {*digests, *job.get_retained_digests(record)}
             expired_blobs += (BlobId(job_id, record.version, item) for item in expired_digests)
         files = directory.list_files(f"blobs/{job_id}")

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
 from typing import TypeVar
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.client.operator import OperatorClient
 from rookfl.cluster.backup.directories import (
@@ -24,6 +24,7 @@ from rookfl.cluster.backup.missing_blobs import (
     describe_blobs,
     exclude_blobs,
     find_record,
+    get_record,
     retain_last_version,
 )
 from rookfl.cluster.backup.replacement import compute_source_digest
@@ -125,6 +126,11 @@ async def restore_job(
     }
     intact_blobs = set(list_retained_blobs(job)) - absent_blobs
     job = exclude_blobs(job, versions, absent_blobs)
+    omitted_versions = {*(job.omitted_versions or ())} | {
+        b.version for b in absent_blobs if b.digest == get_record(versions, b.version).model_digest
+    }
+    omitted = tuple(sorted(omitted_versions)[-MAX_RESTORED_KEPT_COUNT:])
+    job = structs.replace(job, omitted_versions=omitted or UNSET)
     pins = (n for n in job.pinned_versions if n <= saved.version and job.retained.has_model(n))
     job = structs.replace(job, pinned_versions=tuple(pins), source_digest=source_digest)
     missing_blob_count = len(absent_blobs.intersection(list_retained_blobs(job)))

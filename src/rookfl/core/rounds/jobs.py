@@ -98,6 +98,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     lineage_digest: str | UnsetType = UNSET
     # In a restored job: identifies the releases, pins and evaluations of the backup's record.
     source_digest: str | UnsetType = UNSET
+    # In a restored job: the versions whose models are absent because of damage, and not pruned.
+    omitted_versions: tuple[int, ...] | UnsetType = UNSET
     # Those of the most recent operator commands, oldest first. `format_command_key` has more.
     idempotency_keys: tuple[str, ...] = ()
     blocked_reason: str | None = None

@@ -10,7 +10,7 @@ from tests.integration.cluster.backup.backup_machine import BackupMachine
 FIRST_SEED = int(os.environ.get("ROOKFL_BACKUP_SEED", 0))
 
 
-@pytest.mark.parametrize(("storage", "seed"), [("directory", 0), ("directory", 1), ("bucket", 2)])
+@pytest.mark.parametrize(("storage", "seed"), [("directory", 1), ("bucket", 2)])
 async def test_random_commands_keep_every_promise(
     create_cluster, transport, request, tmp_path, storage, seed
 ):

@@ -8,7 +8,7 @@ import pytest
 
 from rookfl.cluster.archive import DirectoryArchive
 from rookfl.cluster.backup.directories import open_directory
-from rookfl.cluster.backup.expiry import expire_absent_jobs, expire_blobs
+from rookfl.cluster.backup.expiry import delete_backup, expire_absent_jobs, expire_blobs
 from rookfl.cluster.backup.files import read_backup
 from rookfl.cluster.backup.job_set import back_up_jobs
 from rookfl.cluster.backup.restore import IncompleteRestoreError, restore_job
@@ -207,6 +207,22 @@ async def test_restore_names_a_damaged_object(create_job, s3_url, s3_server, mon
     with pytest.raises(IncompleteRestoreError, match="without the model of version 1"):
         await restore_job(job.operator, job.job_id, s3_url)
     assert await job.operator.get_model(job.job_id, 2) == models[2]
+
+
+async def test_404_of_a_gateway_deletes_no_archived_manifest(create_job, s3_url, s3_proxy):
+    job, archive = await create_job(1, 1), DirectoryArchive(s3_url)
+    await back_up_job(job.operator, job.job_id, s3_url)
+    await delete_job(job)
+    await job.create(create_config(1, 1))
+    for _ in range(5):
+        await job.operator.roll_back_job(job.job_id, 0)
+    await job.operator.archive_manifests(job.job_id, 2, archive)
+
+    s3_proxy.select_fault = lambda method, path: f"/{job.job_id}/1/" in path and "no_route"
+    with pytest.raises(ObjectStoreError, match="404"):
+        delete_backup(s3_url, job.job_id)
+    s3_proxy.select_fault = lambda method, path: None
+    assert await job.operator.has_archived_manifest(job.job_id, 1, archive)
 
 
 async def test_failing_object_costs_no_other_job(create_job, s3_url, s3_proxy, monkeypatch):

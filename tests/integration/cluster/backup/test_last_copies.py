@@ -11,8 +11,9 @@ from rookfl.cluster.archive import DirectoryArchive
 from rookfl.cluster.backup.expiry import delete_backup, expire_blobs
 from rookfl.cluster.backup.files import read_backup
 from rookfl.cluster.backup.job_set import back_up_jobs
-from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.restore import IncompleteRestoreError, restore_job
 from rookfl.cluster.backup.saving import back_up_job, write_backup
+from rookfl.core.records.releases import MAX_RELEASE_COUNT
 from rookfl.core.settings.retention import RetentionConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.records import decode_job, encode_record
@@ -159,6 +160,38 @@ async def test_restore_returns_a_released_model_to_the_job_that_pruned_it(create
     client = job.devices[0].client
     content = await client.download_model((await client.get_release()).model)
     assert content == await operator.get_model(source.job_id, 1)
+
+
+async def test_model_that_a_damaged_copy_lacked_does_not_expire(create_job, tmp_path):
+    job, directory = await create_job(1, 1), tmp_path / "backup"
+    digest = (await publish_versions(job, 2))[1].model_digest
+    await back_up_job(job.operator, job.job_id, directory)
+    shutil.copytree(directory, tmp_path / "copy")
+    (tmp_path / "copy/blobs" / job.job_id / "1" / digest).unlink()
+    await delete_job(job)
+    with pytest.raises(IncompleteRestoreError):
+        await restore_job(job.operator, job.job_id, tmp_path / "copy")
+
+    await back_up_job(job.operator, job.job_id, directory)
+    expire_blobs(directory, job.job_id)
+    assert DirectoryArchive(directory).read_blob(job.job_id, 1, digest)
+
+
+@pytest.mark.parametrize("is_last_served", [False, True])
+async def test_restore_keeps_every_release_of_a_full_history(create_job, tmp_path, is_last_served):
+    job = await create_job(1, 1)
+    operator, count = job.operator, MAX_RELEASE_COUNT
+    for number in range(1, count + 1):
+        options = {"artifacts": {"a": b"%d" % number}, "percentage": 100 if number < count else 5}
+        saved = await operator.release_version(job.job_id, 0, skip_gate=True, **options)
+    await back_up_job(operator, job.job_id, tmp_path)
+    await delete_job(job)
+
+    served_release = count if is_last_served else count - 1
+    status = await restore_job(operator, job.job_id, tmp_path, served_release=served_release)
+    assert {item.artifacts["a"] for item in status.releases if not item.is_withdrawn} == {
+        item.artifacts["a"] for item in saved.releases[:served_release]
+    }
 
 
 async def test_unreachable_file_is_not_taken_for_a_damaged_one(create_job, tmp_path, monkeypatch):

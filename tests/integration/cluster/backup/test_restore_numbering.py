@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from rookfl.client import AsyncDeviceClient, TrainingResult
+from rookfl.cluster.archive import DirectoryArchive
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.cluster.directory import NODE_FILE
@@ -105,6 +106,18 @@ async def test_restored_job_keeps_its_remaining_rounds(create_job, tmp_path):
         await job.operator.update_config(job.job_id, {"max_version": 5})
     changes = {"max_version": status.latest.version + 3}
     assert (await job.operator.update_config(job.job_id, changes)).state == "running"
+
+
+async def test_commands_do_not_misread_the_versions_beside_a_gap(create_job, tmp_path):
+    job = await create_job(1, 1)
+    version = await delete_and_restore_job(job, tmp_path)
+    await job.operator.archive_manifests(job.job_id, version, DirectoryArchive(tmp_path))
+    output = await run_command(job, "verify", job.job_id)
+    assert "need --archive" in output and "0 failed" in output
+
+    await publish_version(job)
+    output = await run_command(job, "job", "metrics", job.job_id, "--version=5", expected_code=1)
+    assert "--version is 5, which a restore has skipped" in output
 
 
 async def test_gate_compares_versions_on_both_sides_of_a_gap(create_job, tmp_path):
