@@ -57,7 +57,29 @@ So a failure between the close and the last checkpoint still leaves a quorum. Th
 On the virtual clock, 3 s without etcd, or 5 s without links between the aggregators, sealed 0 of 40 updates. No receipt was wrong, but a committed quorum had survived such faults.
 Now a seal below the quorum waits up to 10 more node timeouts while owners in two or more domains have not drained. It does not wait for a single domain, on which the close did not count.
 
+## A round fails only at its deadline
+
+Release 0.6.0 abandoned a round early by the [leases](#leases) and [departures](#departures) below. An independent tester (a model) found five ways in which that ended a round whose devices were all following the protocol:
+an aggregator that [devices cannot reach](bugs/unreachable-aggregator-abandons-round.md), [one that cannot assign](bugs/unassigned-members-have-no-lease.md), a [reopening](bugs/departure-ends-reopened-round.md),
+a [synchronous training function](bugs/javascript-training-blocks-lease.md), and [a job that never published again](bugs/unreachable-aggregator-is-never-detected.md).
+The rule had already gained five exceptions. Its premise was wrong: a device that is silent at the servers may be retrying, and no server can observe that.
+
+| Option | Result |
+|---|---|
+| Add the devices' failover time to every lease | By reasoning, it passes the three scripts with faulty aggregators. A device retries until the deadline, so any longer outage of its own link breaks it again. |
+| Distrust the leases after a redirect | The first redirect comes after 12 s, and a lease ends after 6 s. |
+| Delete the rule for a missed quorum, and keep those for departures and the weight quorum | Invited members that wait at an unreachable aggregator look like a departure. The weight's rule alone would keep the renewals of three clients. |
+| End a round once its aborts make the quorum impossible | It is sound, but does not help against silent dropout, which is the usual kind. It was not built. |
+| **Delete the leases** | A round without its quorum ends at its deadline, or once every invited device has reported. The clients send no renewal, and servers ignore `renews_lease`. |
+
+**The cost.** On the virtual clock, with 100 invited, a quorum of 50, 49 updates and the default deadline, the attempt takes 150.2 s instead of 14.5 s. The other rounds take 4.9 to 5.0 s with both.
+At 40% silent dropout that is 1.7% of the rounds of a fleet of 100, so by calculation the mean round grows from 5.1 to 7.4 s. With 300 invited it is 0.02% of the rounds, and a larger fleet's cohort also grows after a miss.
+If much of a fleet leaves during a round, that round waits for its deadline too, where two versions were 31 s apart at full size. That was not measured again. Its invited cohorts are still replaced at once.
+A round that has its quorum and lacks its weight quorum publishes at the deadline. A shorter `deadline_seconds` bounds all three.
+
 ## Leases
+
+This is the deleted design of 0.6.0.
 
 A silent dropout and a slow device look alike, and a round that is abandoned while a quorum is still working breaks a promise. So "still working" had to become observable.
 
@@ -85,7 +107,7 @@ A member that is prefetching has a lease of 3 times its reported time. Nothing i
 A replacement is exempt until a round has opened. Otherwise a fleet with a lastingly low completion rate would never have the failed attempt that enlarges its cohort.
 The earlier rule remains for the cases that this one leaves out.
 
-Such a cancellation is also evidence about the open round. If that has under 90% of its quorum, it ends when it would have closed with one, without waiting for its silent devices.
+In 0.6.0 such a cancellation was also evidence about the open round. If that had under 90% of its quorum, it ended when it would have closed with one, without waiting for its silent devices.
 At first it ignored every lease, and abandoned a round whose devices were in the middle of their uploads. A device that has sent a request, or cannot renew its lease, now counts toward the 90%.
 One that is late but not yet at its first status request still loses such a round.
 

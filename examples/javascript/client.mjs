@@ -17,8 +17,6 @@ import {
 } from "./transport.mjs";
 import { overrideSettings, planFullWork, planWork } from "./work_plan.mjs";
 
-// No round has a shorter budget, although a late assignment has less of it left.
-const MIN_BUDGET_SECONDS = 2;
 // fetch reports no upload progress. A slow upload is interrupted after this time, and resumes.
 const UPLOAD_TIMEOUT_SECONDS = 30;
 // How long after the round's deadline an unknown outcome is still queried.
@@ -126,7 +124,6 @@ export class DeviceClient {
     this.#secureDevice = secureDevice;
     this.#releaseKeys = profile.releaseKeys ?? [];
     this.#profile.can_prefetch = profile.canPrefetch ?? true;
-    this.#profile.renews_lease = true;
     this.#profile.other_job_ids = profile.otherJobIds ?? [];
     this.#appVersion = profile.appVersion ?? "";
     this.#prefetcher = new Prefetcher(this.#transport);
@@ -198,7 +195,6 @@ export class DeviceClient {
   async runRound(assignment, train) {
     // Gets the `updateId` once the upload starts, and whether it `mayBeCounted`.
     const upload = {};
-    const stopRenewal = this.#renewLease(assignment);
     try {
       const secure = await this.#secureDevice?.checkAssignment(assignment);
       checkSafety(
@@ -236,7 +232,6 @@ export class DeviceClient {
       const isUnknown = upload.mayBeCounted && !reply && !isRefused;
       return { status: isUnknown ? "unknown" : "failed", code: error.code };
     } finally {
-      stopRenewal();
       if (assignment.job_id === this.#jobId) this.state.completed_round_id = assignment.round_id;
       else this.#recordRoutedRound(assignment);
     }
@@ -458,19 +453,6 @@ export class DeviceClient {
   }
 
   /** The abort's reply may be the receipt of an earlier call, which is not this call's outcome. */
-  /** While the device is late, tells a round that lacks its quorum to wait for it. */
-  #renewLease({ update_url: url, ticket, budget_seconds: budget, remaining_seconds: remaining }) {
-    const sendRequest = () => {
-      const request = { headers: { "Rookfl-Ticket": ticket } };
-      const deadline = getMonotonicSeconds() + MIN_BUDGET_SECONDS;
-      this.#retryJsonRequest(url, deadline, request, (reply) => reply).catch(() => null);
-    };
-    const timers = [];
-    let seconds = Math.max(budget ?? Infinity, MIN_BUDGET_SECONDS);
-    while ((seconds *= 2) < remaining) timers.push(setTimeout(sendRequest, 1000 * seconds));
-    return () => timers.forEach(clearTimeout);
-  }
-
   async #declineAssignment(assignment) {
     await this.#abortAssignment(assignment);
     return { status: "aborted" };

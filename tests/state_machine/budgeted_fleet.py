@@ -6,6 +6,7 @@ from collections import defaultdict
 from dataclasses import replace
 from functools import partial
 
+import msgspec
 from msgspec import structs
 
 from rookfl.aggregator.uploads.handler import Upload
@@ -55,9 +56,7 @@ class PacedBody:
 class Fleet:
     """A device's index is its rank among its round's assignments. The last ones stay silent."""
 
-    def __init__(
-        self, environment, can_prefetch=True, device_count=3 * COHORT_SIZE, renews_lease=True
-    ):
+    def __init__(self, environment, can_prefetch=True, device_count=3 * COHORT_SIZE):
         self.environment = environment
         self.assignments = defaultdict(list)
         self.silent_devices = defaultdict(list)
@@ -67,9 +66,11 @@ class Fleet:
         self.create_body = lambda index: PacedBody(0.01)
         self.get_finisher_count = lambda round_id: FINISHER_COUNT
         self.sends_status_requests = False
+        self.upload_timeout_seconds = 200
         # None is a random aggregator for each check-in.
         self.choose_url = lambda index: None
-        request = CheckIn(can_prefetch=can_prefetch, renews_lease=renews_lease)
+        # As in an app of 0.6.0, whose `renews_lease` must not shorten any wait.
+        request = msgspec.convert({"can_prefetch": can_prefetch, "renews_lease": True}, CheckIn)
         self._tasks = [
             asyncio.create_task(self._run_device(str(index), request))
             for index in range(device_count)
@@ -170,7 +171,7 @@ class Fleet:
         environment = self.environment
         hosts = [host for host in environment.get_hosts("aggregator") if not host.process.is_killed]
         host = environment.hosts[url.split("/")[0]] if url else environment.rng.choice(hosts)
-        timeout_seconds = 200 if url else 5
+        timeout_seconds = self.upload_timeout_seconds if url else 5
         return await environment.send(
             DEVICE, host.name, lambda: operation(host.service), timeout_seconds
         )

@@ -1,4 +1,4 @@
-"""A round closes or fails by its own arrivals, and a cohort that has left is replaced."""
+"""A round closes by its own arrivals, never fails early, and a departed cohort is replaced."""
 
 import asyncio
 import itertools
@@ -20,38 +20,42 @@ from tests.state_machine.budgeted_fleet import (
     list_open_seconds,
     run_fleet,
 )
-from tests.state_machine.environment import ETCD
+from tests.state_machine.environment import DEVICE, ETCD
 
 QUORUM = BUDGETED_CONFIG.quorum
 BUDGET_SECONDS = 4.6
+DEADLINE_SECONDS = BUDGETED_CONFIG.deadline_seconds
 
 
-def test_missed_quorum_costs_three_budgets():
+def test_missed_quorum_with_silent_devices_costs_the_deadline():
     async def check_fleet(fleet):
         fleet.get_finisher_count = lambda round_id: QUORUM - (round_id in (2, 3, 5))
         rounds = (await fleet.wait_for_rounds(5))[:5]
 
         assert [round_.update_count < QUORUM for round_ in rounds] == [0, 1, 1, 0, 1]
         abandoned = [round_ for round_ in rounds if round_.phase is Phase.ABANDONED]
-        assert list_open_seconds(abandoned) == pytest.approx([3 * BUDGET_SECONDS] * 3, abs=1)
+        assert list_open_seconds(abandoned) == pytest.approx([DEADLINE_SECONDS] * 3, abs=1)
 
     run_fleet(check_fleet)
 
 
-def test_delay_that_has_ended_does_not_triple_the_cost_of_a_missed_quorum():
+def test_round_waits_for_devices_that_cannot_reach_their_aggregator():
     async def check_fleet(fleet):
-        fleet.get_work_seconds = lambda round_id, index: 12 if round_id in (3, 7) else WORK_SECONDS
-        fleet.get_finisher_count = lambda round_id: QUORUM - 1 if round_id == 5 else FINISHER_COUNT
-        rounds = (await fleet.wait_for_rounds(7))[:7]
+        environment, host = fleet.environment, fleet.environment.get_hosts("aggregator")[0]
+        fleet.get_finisher_count = lambda round_id: QUORUM + 1
+        fleet.upload_timeout_seconds = 20
+        job = await fleet.wait_until(lambda job: job.active_round and job.latest.version == 2)
+        await asyncio.sleep(WORK_SECONDS / 2)
+        environment.blocked_links |= {(DEVICE, host.name), (host.name, DEVICE)}
+        ended = (await fleet.wait_for_rounds(3))[2]
 
-        [abandoned] = [round_ for round_ in rounds if round_.phase is Phase.ABANDONED]
-        assert abandoned.round_id == 5
-        assert 12 < list_open_seconds([abandoned])[0] < 18
+        assert (ended.round_id, ended.phase) == (job.active_round.round_id, Phase.PUBLISHED)
+        assert list_open_seconds([ended])[0] > fleet.upload_timeout_seconds
 
     run_fleet(check_fleet)
 
 
-@pytest.mark.parametrize("evidence", ["status requests", "slow upload", "no plan", "no renewal"])
+@pytest.mark.parametrize("evidence", ["status requests", "slow upload", "no plan", "none"])
 def test_round_without_its_quorum_waits_for_a_device_that_is_still_working(evidence):
     async def check_fleet(fleet):
         fleet.get_finisher_count = lambda round_id: QUORUM
@@ -65,9 +69,7 @@ def test_round_without_its_quorum_waits_for_a_device_that_is_still_working(evide
         assert [round_.phase for round_ in rounds] == [Phase.PUBLISHED] * 2
         assert min(list_open_seconds(rounds)) > 54
 
-    run_fleet(
-        check_fleet, can_prefetch=evidence != "no plan", renews_lease=evidence != "no renewal"
-    )
+    run_fleet(check_fleet, can_prefetch=evidence != "no plan")
 
 
 def test_round_without_its_quorum_waits_for_members_that_are_still_prefetching():
@@ -81,12 +83,12 @@ def test_round_without_its_quorum_waits_for_members_that_are_still_prefetching()
     run_fleet(check_fleet)
 
 
-def test_silent_late_devices_are_counted_after_one_abandoned_attempt():
+def test_silent_late_devices_are_counted_in_the_first_attempt():
     async def check_fleet(fleet):
         fleet.get_work_seconds = lambda round_id, index: 20
         rounds = await fleet.wait_for_rounds(5)
 
-        assert [round_.update_count for round_ in rounds] == [0] + [FINISHER_COUNT] * 4
+        assert [round_.update_count for round_ in rounds] == [FINISHER_COUNT] * 5
 
     run_fleet(check_fleet)
 
@@ -188,10 +190,13 @@ def test_cohorts_that_have_left_are_replaced_while_a_round_is_open(monkeypatch, 
         assert asyncio.get_running_loop().time() - left_at < 8
 
         job = await fleet.wait_until(lambda job: job.latest.round_id > max(invited_ids))
-        assert asyncio.get_running_loop().time() - left_at < 20
+        wait_seconds = DEADLINE_SECONDS * (finisher_count < QUORUM)
+        assert asyncio.get_running_loop().time() - left_at < 20 + wait_seconds
         abandoned = [round_ for round_ in job.ended_rounds if round_.phase is Phase.ABANDONED]
         assert [round_.round_id for round_ in abandoned] == [5] * (finisher_count < QUORUM)
-        assert max(list_open_seconds(job.ended_rounds)) < 2 * BUDGET_SECONDS
+        assert all(round_.closed_at >= round_.deadline for round_ in abandoned)
+        published = [round_ for round_ in job.ended_rounds if round_ not in abandoned]
+        assert max(list_open_seconds(published)) < 2 * BUDGET_SECONDS
 
     monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 20)
     run_fleet(check_fleet, device_count=device_count)
@@ -220,10 +225,8 @@ def test_round_does_not_open_while_the_departure_of_its_cohort_is_being_confirme
     run_fleet(check_fleet, device_count=device_count)
 
 
-@pytest.mark.parametrize("evidence", ["status requests", "slow upload", "no renewal"])
-def test_departure_of_later_cohorts_keeps_the_leases_of_devices_that_are_working(
-    monkeypatch, evidence
-):
+@pytest.mark.parametrize("evidence", ["status requests", "slow upload", "none"])
+def test_departure_of_later_cohorts_does_not_end_the_open_round(monkeypatch, evidence):
     device_count = 10 * COHORT_SIZE
 
     async def check_fleet(fleet):
@@ -250,4 +253,4 @@ def test_departure_of_later_cohorts_keeps_the_leases_of_devices_that_are_working
         assert invited_id not in {round_.round_id for round_ in job.live_rounds}
 
     monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 20)
-    run_fleet(check_fleet, device_count=device_count, renews_lease=evidence != "no renewal")
+    run_fleet(check_fleet, device_count=device_count)

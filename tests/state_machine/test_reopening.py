@@ -11,6 +11,7 @@ from rookfl.coordinator.leader import budget_monitor, derivation, training_task
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import commit_schedule, transitions
+from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.node.peers.tasks import CloseShard
 from rookfl.protocol.device import Receipt
@@ -18,6 +19,7 @@ from rookfl.protocol.errors import UnavailableError
 from tests.state_machine import devices, schedule
 from tests.state_machine.budgeted_fleet import (
     BUDGETED_CONFIG,
+    COHORT_SIZE,
     FINISHER_COUNT,
     JOB_ID,
     Fleet,
@@ -63,10 +65,11 @@ class ProbingFleet(Fleet):
         return task.result()
 
 
-async def wait_for_close(environment, config=CONFIG):
+async def wait_for_close(environment, config=CONFIG, **fleet_settings):
     """Return the fleet, a surviving aggregator's view, and the third round as etcd closes it."""
     await create_job(environment, JOB_ID, config)
     fleet, view = ProbingFleet(environment), environment.get_hosts("aggregator")[1].view
+    vars(fleet).update(fleet_settings)
     await fleet.wait_until(lambda job: job.active_round and job.latest.version == 2)
     closed = asyncio.Future()
 
@@ -134,9 +137,12 @@ def test_domain_lost_after_the_close_costs_no_attempt(fault, is_leader_lost, del
 
 def test_delayed_request_does_not_close_a_reopened_shard():
     async def check_cluster(environment):
-        fleet, view, closed = await wait_for_close(environment)
-        head = next(h for h in view.snapshot.shard_heads[JOB_ID] if h.owner == view.node.instance)
-        environment.get_hosts("aggregator")[0].process.kill()
+        config = structs.replace(CONFIG, quorum=FINISHER_COUNT)
+        fleet, view, closed = await wait_for_close(environment, config)
+        # A shard whose members have all reported is committed before the close.
+        lost, *_, head = sorted(view.snapshot.shard_heads[JOB_ID], key=lambda h: h.update_count)
+        environment.hosts[get_node_name(lost.owner)].process.kill()
+        view = environment.hosts[get_node_name(head.owner)].view
         await fleet.wait_until(lambda job: job.active_round.phase is Phase.OPEN)
         await view.read()
         manager = environment.hosts[view.node.name].service.shards
@@ -149,15 +155,19 @@ def test_delayed_request_does_not_close_a_reopened_shard():
     run_scenario(check_cluster)
 
 
-def test_round_that_loses_its_weight_quorum_after_the_close_reopens(monkeypatch):
+def set_weight_quorum(monkeypatch, update_count):
     plan_round = training_task.TrainingTask.plan_round
 
     async def plan_with_weight_quorum(*arguments):
         planned = await plan_round(*arguments)
         weight = min(stratum.correction_weight for stratum in planned.plan.strata.values())
-        plan = structs.replace(planned.plan, weight_quorum=CONFIG.quorum * weight)
+        plan = structs.replace(planned.plan, weight_quorum=update_count * weight)
         return planned._replace(plan=plan)
 
+    monkeypatch.setattr(training_task.TrainingTask, "plan_round", plan_with_weight_quorum)
+
+
+def test_round_that_loses_its_weight_quorum_after_the_close_reopens(monkeypatch):
     async def check_cluster(environment):
         config = structs.replace(CONFIG, quorum=10, correct_dropout=False)
         fleet, _, closed = await wait_for_close(environment, config)
@@ -168,7 +178,31 @@ def test_round_that_loses_its_weight_quorum_after_the_close_reopens(monkeypatch)
         manifest = await read_manifest(environment, 3)
         assert sum_correction_weights(manifest.updates) >= manifest.plan.weight_quorum
 
-    monkeypatch.setattr(training_task.TrainingTask, "plan_round", plan_with_weight_quorum)
+    set_weight_quorum(monkeypatch, CONFIG.quorum)
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("is_domain_lost", [False, True])
+def test_round_that_closes_without_its_weight_quorum_keeps_every_update(
+    monkeypatch, is_domain_lost
+):
+    async def check_cluster(environment):
+        config = structs.replace(CONFIG, quorum=COHORT_SIZE - 4, correct_dropout=False)
+        fleet, _, closed = await wait_for_close(
+            environment,
+            config,
+            get_finisher_count=lambda _: COHORT_SIZE,
+            get_work_seconds=lambda *_: 8,
+        )
+        if is_domain_lost:
+            environment.get_hosts("aggregator")[0].process.kill()
+        ended = (await fleet.wait_for_rounds(3))[2]
+
+        assert (ended.phase, ended.update_count) == (Phase.PUBLISHED, COHORT_SIZE)
+        assert (ended.closed_at > closed.closed_at) == is_domain_lost
+        assert ended.closed_at < ended.deadline
+
+    set_weight_quorum(monkeypatch, 100 * COHORT_SIZE)
     run_scenario(check_cluster)
 
 

@@ -169,12 +169,12 @@ def test_round_waits_for_its_weight_quorum_and_publishes_without_it(monkeypatch,
 
     async def check_fleet(fleet):
         fleet.get_work_seconds = lambda round_id, index: 30 if index == 0 else WORK_SECONDS
-        fleet.sends_status_requests = True
         first = (await fleet.wait_for_rounds(1))[0]
 
         assert (first.update_count, first.abandon_reason) == (FINISHER_COUNT, None)
         [open_seconds] = list_open_seconds([first])
-        assert open_seconds == pytest.approx(30, abs=2)
+        expected_seconds = 30 if is_reached else BUDGETED_CONFIG.deadline_seconds
+        assert open_seconds == pytest.approx(expected_seconds, abs=2)
 
     monkeypatch.setattr(round_weights, "add_weights", add_weight_quorum)
     run_fleet(check_fleet)

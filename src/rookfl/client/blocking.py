@@ -125,7 +125,7 @@ class DeviceClient(BlockingClient):
     async def _run_new_round(self, train: TrainingFunction) -> RoundResult:
         while True:
             assignment = await self._client.wait_for_assignment(
-                can_evaluate=True, can_prefetch=self._can_prefetch, train=train, renews_lease=True
+                can_evaluate=True, can_prefetch=self._can_prefetch, train=train
             )
             # An earlier instance may have completed the first round of a job that this one gets.
             is_first = assignment.job_id not in self._assigned_job_ids

@@ -202,7 +202,6 @@ class _Session(AsyncDeviceClient):
                     can_evaluate=True,
                     can_prefetch=self._allows_prefetch(),
                     hold_seconds=max(0.0, hold_end_time - sent_at),
-                    renews_lease=True,
                 )
                 # A punctual call reaches its slot at `end_time`, and must stay for the round.
                 if not (is_selected or isinstance(reply, Rejection)):

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.decision import Membership
@@ -129,7 +128,7 @@ class MemberReplies:
             timing_class=budget.classify_seconds(work_seconds),
             app_version=protocol.get_ticket_app_version(request.app_version),
         )
-        self._arrivals.record_assignment(ticket, work_seconds if request.renews_lease else math.inf)
+        self._arrivals.record_assignment(ticket)
         age_seconds = self._view.clock.get_time() - round_.opened_at
         if self._assigned_round_ids.get(job.job_id) != round_.round_id:
             self._assigned_round_ids[job.job_id] = round_.round_id

@@ -4,10 +4,8 @@ The log is not replicated. An aggregator that fails takes a random sample of it 
 """
 
 import contextlib
-import math
 import weakref
 from collections.abc import Callable
-from functools import partial
 
 from rookfl.aggregator.shards.shard import Shard
 from rookfl.auth.tickets import Ticket
@@ -22,7 +20,6 @@ from rookfl.core.records.budgets import (
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.arrival_history import MAX_HISTORY_LENGTH
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.leases import LEASE_FACTOR
 from rookfl.http_server.bodies import Body
 from rookfl.storage.state.view import ClusterView
 
@@ -41,10 +38,6 @@ class _RoundLog:
         # The hashes of pseudonyms, so that a ticket counts once.
         self.assigned_keys: set[int] = set()
         self.reported_keys: set[int] = set()
-        # By key of each device without a report: the age at which it was expected or last active.
-        self.lease_ages: dict[int, float] = {}
-        # The devices whose lease outlasts a departure of later cohorts.
-        self.retained_keys: set[int] = set()
         # By index.
         self.shards = weakref.WeakValueDictionary[int, Shard]()
         self._groups: dict[tuple[int, str], GroupArrivals] = {}
@@ -56,18 +49,12 @@ class _RoundLog:
             self.arrivals.groups.append(self._groups[key])
         return self._groups[key]
 
-    def extend_lease(self, key: int, time: float) -> None:
-        if key not in self.reported_keys:
-            age_seconds = time - self.arrivals.opened_at
-            self.lease_ages[key] = max(age_seconds, self.lease_ages.get(key, 0.0))
-
-    def get_status(self, now: float) -> OpenRoundStatus:
-        min_age_seconds = (now - self.arrivals.opened_at) / LEASE_FACTOR
-        keys = [key for key, seconds in self.lease_ages.items() if seconds > min_age_seconds]
+    def get_status(self) -> OpenRoundStatus:
+        unreported_count = len(self.assigned_keys - self.reported_keys)
         return OpenRoundStatus(
             self.arrivals.round_id,
-            len(keys),
-            len(self.retained_keys.intersection(keys)),
+            unreported_count,
+            unreported_count,
             {i: (shard.head.epoch, *shard.count_updates()) for i, shard in self.shards.items()},
         )
 
@@ -75,21 +62,17 @@ class _RoundLog:
 class TimedBody:
     """Measures an upload's rate, from which the end of an interrupted one is extrapolated."""
 
-    def __init__(
-        self, body: Body, get_time: Callable[[], float], on_read: Callable[[float], None]
-    ) -> None:
+    def __init__(self, body: Body, get_time: Callable[[], float]) -> None:
         self.size = body.size
         self.started_at = self._last_read_at = get_time()
         self._body = body
         self._get_time = get_time
-        self._on_read = on_read
         self._received_size = 0
 
     async def read_into(self, target: memoryview) -> int:
         size = await self._body.read_into(target)
         self._received_size += size
         self._last_read_at = self._get_time()
-        self._on_read(self._last_read_at)
         return size
 
     def extrapolate_end_time(self) -> float | None:
@@ -107,32 +90,10 @@ class ArrivalLog:
         self._sequence = 0
         view.events.job_listeners.append(self._track_rounds)
 
-    def record_assignment(self, ticket: Ticket, work_seconds: float) -> None:
-        """`work_seconds` is infinite if the device has no plan, or does not renew its lease."""
-        if (log := self._find_log(ticket)) is None:
-            return
-        seconds = max(work_seconds, log.arrivals.budget.min_close_seconds)
-        log.extend_lease(hash(ticket.pseudonym), self._view.clock.get_time() + seconds)
-        if math.isinf(work_seconds):
-            log.retained_keys.add(hash(ticket.pseudonym))
-        if hash(ticket.pseudonym) not in log.assigned_keys:
+    def record_assignment(self, ticket: Ticket) -> None:
+        if (log := self._find_log(ticket)) and hash(ticket.pseudonym) not in log.assigned_keys:
             log.assigned_keys.add(hash(ticket.pseudonym))
             self._modify_group(log, ticket).assigned_count += 1
-
-    def record_activity(self, ticket: Ticket) -> None:
-        """Call for each request with `ticket`."""
-        if log := self._find_log(ticket):
-            log.extend_lease(hash(ticket.pseudonym), self._view.clock.get_time())
-            log.retained_keys.add(hash(ticket.pseudonym))
-
-    def record_abort(self, ticket: Ticket) -> None:
-        if log := self._find_log(ticket):
-            log.lease_ages.pop(hash(ticket.pseudonym), None)
-
-    def time_body(self, ticket: Ticket, body: Body) -> TimedBody:
-        log, key = self._find_log(ticket), hash(ticket.pseudonym)
-        on_read = partial(log.extend_lease, key) if log else lambda _: None
-        return TimedBody(body, self._view.clock.get_time, on_read)
 
     def record_update(self, ticket: Ticket, shard: Shard) -> None:
         """Call when an update is complete."""
@@ -145,7 +106,6 @@ class ArrivalLog:
 
         A status request is none: it says nothing of when the update is complete.
         """
-        self.record_activity(ticket)
         if (log := self._find_log(ticket)) and (log.is_closed or self._has_closed(ticket)):
             age_seconds = self._view.clock.get_time() - log.arrivals.opened_at
             self._add_seconds(log, ticket, estimate_late_arrival(age_seconds))
@@ -173,7 +133,7 @@ class ArrivalLog:
     def get_changes(self, job_id: str, sequence: int) -> ArrivalChanges:
         """Return the job's rounds that changed after `sequence`."""
         logs = list(self._jobs.get(job_id, {}).values())
-        status = logs[-1].get_status(self._view.clock.get_time()) if logs else None
+        status = logs[-1].get_status() if logs else None
         rounds = [log.arrivals for log in logs if log.sequence > sequence]
         return ArrivalChanges(self._sequence, rounds, status)
 
@@ -188,7 +148,6 @@ class ArrivalLog:
     def _add_seconds(self, log: _RoundLog, ticket: Ticket, seconds: float) -> None:
         if hash(ticket.pseudonym) not in log.reported_keys:
             log.reported_keys.add(hash(ticket.pseudonym))
-            log.lease_ages.pop(hash(ticket.pseudonym), None)
             self._modify_group(log, ticket).seconds.append(round(max(0.0, seconds), 3))
 
     def _modify_group(self, log: _RoundLog, ticket: Ticket) -> GroupArrivals:
@@ -219,8 +178,6 @@ class ArrivalLog:
         if len(logs) > MAX_HISTORY_LENGTH:
             del logs[next(iter(logs))]
         for log in logs.values():
-            log.lease_ages.clear()
-            log.retained_keys.clear()
             if log.deadline < active.opened_at:
                 log.assigned_keys.clear()
                 log.reported_keys.clear()

@@ -12,7 +12,7 @@ from rookfl.aggregator.shards.manager import ShardManager
 from rookfl.aggregator.shards.shard import Shard
 from rookfl.aggregator.tasks import Report
 from rookfl.aggregator.timeouts import create_hold_limit
-from rookfl.aggregator.uploads.arrival_log import ArrivalLog
+from rookfl.aggregator.uploads.arrival_log import ArrivalLog, TimedBody
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.aggregator.uploads.transfers import Transfer
 from rookfl.aggregator.urls import format_update_url
@@ -180,7 +180,6 @@ class UpdateService:
         raise error
 
     async def get_status(self, ticket: Ticket, nonce: str = "") -> UpdateStatus:
-        self._arrivals.record_activity(ticket)
         # A deposed owner would otherwise miss an update that its successor accepted.
         await self._view.read()
         outcome = await self._resolve_ticket(ticket)
@@ -206,7 +205,6 @@ class UpdateService:
         while isinstance(outcome := await self._resolve_ticket(ticket), Shard):
             self._close_transfer(outcome, ticket.pseudonym)
             outcome.add_abort(ticket, cause, app_version)
-            self._arrivals.record_abort(ticket)
             on_abort()
         return outcome
 
@@ -328,7 +326,7 @@ class UpdateService:
         transfers = self._transfers.setdefault(shard, {})
         if ticket.pseudonym not in transfers:
             transfers[ticket.pseudonym] = Transfer(self._buffers)
-        body = self._arrivals.time_body(ticket, upload.body)
+        body = TimedBody(upload.body, self._view.clock.get_time)
         try:
             with (
                 shard.expect_update(),

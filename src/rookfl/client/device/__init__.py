@@ -35,7 +35,7 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
         """
         self.other_jobs.set_functions(other_jobs, queries)
         assignment = await self.wait_for_assignment(
-            can_evaluate=True, can_prefetch=self._can_prefetch, train=train, renews_lease=True
+            can_evaluate=True, can_prefetch=self._can_prefetch, train=train
         )
         return await self.complete_assignment(assignment, train)
 
@@ -51,10 +51,6 @@ class AsyncDeviceClient(DeviceCheckIns, DeviceUploads, DeviceReleases):
     ) -> RoundResult:
         """Download, train and upload. An exception in `train` aborts and then propagates."""
         train = self.other_jobs.get_function(assignment.entry_job_id, train)
-        with self._renew_lease(assignment):
-            return await self._run_assignment(assignment, train)
-
-    async def _run_assignment(self, assignment: Assignment, train: TrainingFunction) -> RoundResult:
         try:
             self.check_assignment(assignment)
             contents = [

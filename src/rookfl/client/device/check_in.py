@@ -46,7 +46,6 @@ class DeviceCheckIns(DeviceDownloads):
         can_evaluate: bool = False,
         can_prefetch: bool = False,
         train: TrainingFunction | None = None,
-        renews_lease: bool = False,
     ) -> Assignment:
         """Check in at the times that the server asks for, until the reply is an assignment.
 
@@ -62,7 +61,6 @@ class DeviceCheckIns(DeviceDownloads):
                 can_evaluate=can_evaluate,
                 can_prefetch=can_prefetch,
                 hold_seconds=wire.MAX_REQUESTED_HOLD_SECONDS,
-                renews_lease=renews_lease,
             )
             if isinstance(reply, Assignment):
                 return reply
@@ -118,13 +116,11 @@ class DeviceCheckIns(DeviceDownloads):
         can_evaluate: bool = False,
         can_prefetch: bool = False,
         hold_seconds: float = 0.0,
-        renews_lease: bool = False,
     ) -> CheckInReply:
         """Check in now, regardless of the last retry window.
 
         Only with `can_evaluate` may an assignment have `evaluated_models`, and only with
         `can_prefetch` may the reply be an `Invitation`. Without news, it takes `hold_seconds`.
-        Set `renews_lease` only if the assignment will be passed to `complete_assignment`.
         """
         state = self.prefetch_state if can_prefetch else None
         report = None
@@ -144,7 +140,6 @@ class DeviceCheckIns(DeviceDownloads):
             ready=report,
             prefetched_digest=state.digest if state else None,
             other_job_ids=tuple(self.other_jobs.functions),
-            renews_lease=renews_lease,
         )
 
         async def attempt_check_in(url: str) -> CheckInReply:

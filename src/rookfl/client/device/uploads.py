@@ -1,9 +1,6 @@
 """A device's uploads and aborts."""
 
-import asyncio
 import contextlib
-import time
-from collections.abc import Iterator
 from http import HTTPStatus
 from typing import cast
 
@@ -26,12 +23,9 @@ from rookfl.protocol.errors import (
     RefusalError,
     RetryableError,
 )
-from rookfl.system.tasks import start_task
 
 # An automatic abort only lets the round close sooner, so it does not justify a long wait.
 _ABORT_TIMEOUT_SECONDS = 5.0
-# No round has a shorter budget, although a late assignment has less of it left.
-_MIN_BUDGET_SECONDS = 2.0
 
 
 class DeviceUploads(DeviceState):
@@ -96,25 +90,6 @@ class DeviceUploads(DeviceState):
         cause = error.cause if isinstance(error, DeviceRefusalError) else None
         await self._release_assignment(assignment, cause)
         return RoundResult(Outcome.DECLINED, assignment, error=error)
-
-    @contextlib.contextmanager
-    def _renew_lease(self, assignment: Assignment) -> Iterator[None]:
-        """While the device is late, tell a round that lacks its quorum to wait for it."""
-
-        async def send_requests(seconds: float) -> None:
-            while (seconds := 2 * seconds) < assignment.remaining_seconds:
-                await asyncio.sleep(self._assigned_at + seconds - time.monotonic())
-                with contextlib.suppress(ProtocolError):
-                    await send_ticket(self._client, "GET", assignment, seconds)
-
-        if assignment.budget_seconds is None:
-            yield
-            return
-        task = start_task(send_requests(max(assignment.budget_seconds, _MIN_BUDGET_SECONDS)))
-        try:
-            yield
-        finally:
-            task.cancel()
 
     async def _submit_update(self, assignment: Assignment, update: Update) -> RoundResult:
         """Send a new update. A subclass may store it first."""

@@ -7,10 +7,8 @@ from collections.abc import Mapping
 from msgspec import structs
 
 from rookfl.coordinator.leader.budgets import ArrivalCollector
-from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.core.records.budgets import OpenRoundStatus, RoundArrivals
 from rookfl.core.records.rounds import Progress, Round, has_quorums
-from rookfl.core.rounds import leases
 from rookfl.core.rounds.arrival_history import (
     CompletionRates,
     estimate_completion_rates,
@@ -33,12 +31,9 @@ _MIN_POLL_SECONDS = 0.05
 
 
 class BudgetMonitor:
-    def __init__(
-        self, view: ClusterView, collector: ArrivalCollector, cohorts: CohortTracker
-    ) -> None:
+    def __init__(self, view: ClusterView, collector: ArrivalCollector) -> None:
         self._view = view
         self._collector = collector
-        self._cohorts = cohorts
         # A new leader's term also starts with an outage. None once a round has accounted for it.
         self._outage_at: float | None = view.clock.get_time()
         self._round_id = 0
@@ -83,7 +78,7 @@ class BudgetMonitor:
         disturbance = None if is_complete else self._disturbance
         state = job.config, active.budget, active.invited_count
         is_due = decide_without_arrivals(*state, progress, age_seconds, disturbance)
-        # The owners may have a quorum that is not committed, or know that none can arrive.
+        # The owners may have a quorum that is not committed.
         is_past_budget = age_seconds >= (active.budget.seconds or math.inf)
         if is_due or (is_due is False and not is_past_budget) or now < self._next_poll_at:
             return bool(is_due)
@@ -99,19 +94,6 @@ class BudgetMonitor:
             k: item for k, item in replies.items() if item and item.round_id == active.round_id
         }
         self.received = progress = _add_uncommitted_updates(snapshot, job, statuses)
-        prefetching_count = self._cohorts.count_prefetch_leases(active.round_id)
-        working_count = prefetching_count + sum(item.working_count for item in statuses.values())
-        is_unreachable = leases.is_quorum_unreachable(
-            job.config, active.budget, progress, working_count
-        )
-        if is_unreachable and self._are_leases_known(job, active, age_seconds, statuses):
-            return True
-        has_departure = self._collector.departure_round_id == active.round_id
-        possible_count = progress.update_count + sum(x.retained_count for x in statuses.values())
-        if has_departure and leases.is_lost_to_departure(job.config, possible_count):
-            # The round ends when it would have closed with its quorums.
-            total_weight = active.budget.weight_quorum or 0
-            progress = Progress(job.config.quorum, total_weight=total_weight)
         arrivals = self._collector.get_round(active.round_id)
         groups, rates = arrivals.groups if arrivals else [], self._get_usual_rates(job, active)
         if not has_quorums(job.config, active.budget, progress):
@@ -119,16 +101,6 @@ class BudgetMonitor:
         if not has_usual_updates(groups, rates, active.budget.work_level):
             self.usual_seconds = age_seconds
         return is_close_due(*state, progress, groups, age_seconds, disturbance, rates)
-
-    def _are_leases_known(
-        self, job: Job, active: Round, age_seconds: float, statuses: Mapping[str, OpenRoundStatus]
-    ) -> bool:
-        """A failed aggregator loses leases, and a failover delays devices beyond theirs."""
-        assert active.budget is not None
-        if self._disturbance or not self._collector.get_instances(active.round_id) <= set(statuses):
-            return False
-        recent = self._list_earlier_rounds(job, active)
-        return age_seconds >= leases.get_min_wait_seconds(job.config, active.budget, recent)
 
     def _get_usual_rates(self, job: Job, active: Round) -> CompletionRates:
         if self._usual_rates is None:

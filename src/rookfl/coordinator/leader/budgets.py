@@ -40,8 +40,6 @@ class ArrivalCollector:
         job_id: str,
     ) -> None:
         self.has_collected = False
-        # The last round that was open when invited cohorts left.
-        self.departure_round_id = 0
         self._view = view
         self._transport = transport
         self._task_group = task_group
@@ -85,10 +83,6 @@ class ArrivalCollector:
     def get_round(self, round_id: int) -> RoundArrivals | None:
         parts = self._rounds.get(round_id)
         return merge_arrivals(list(parts.values())) if parts else None
-
-    def get_instances(self, round_id: int) -> set[str]:
-        """Return the aggregators that have observed a device of the round."""
-        return set(self._rounds.get(round_id, ()))
 
     def get_history(self) -> list[RoundArrivals]:
         """Leave out the rounds that an aggregator delayed before it was set aside."""

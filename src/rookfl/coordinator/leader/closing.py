@@ -6,7 +6,6 @@ from collections.abc import Sequence
 
 from rookfl.coordinator.leader.budget_monitor import BudgetMonitor
 from rookfl.coordinator.leader.budgets import ArrivalCollector
-from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.coordinator.leader.sum_protocols import ProtocolSelector, format_attempt_loss
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.records.budgets import RoundBudget
@@ -33,10 +32,9 @@ class RoundCloser:
         view: ClusterView,
         writer: JobWriter,
         collector: ArrivalCollector,
-        cohorts: CohortTracker,
         select_protocol: ProtocolSelector,
     ) -> None:
-        self.budget_monitor = BudgetMonitor(view, collector, cohorts)
+        self.budget_monitor = BudgetMonitor(view, collector)
         self._view = view
         self._collector = collector
         self._writer = writer
@@ -71,7 +69,7 @@ class RoundCloser:
             await self._writer.fail_round(snapshot, job, active, format_attempt_loss(holder_error))
         elif is_due:
             budget, monitor = active.budget or RoundBudget(), self.budget_monitor
-            can_reopen = has_quorums(job.config, budget, monitor.received)
+            can_reopen = monitor.received.update_count >= job.config.quorum
             await self._advance_round(snapshot, job.job_id, active, Phase.DRAINING, can_reopen)
             logger.info(
                 "job %s: round %d close seconds: budget=%.3f quorum=%.3f usual=%.3f planned=%.3f "
@@ -142,7 +140,8 @@ class RoundCloser:
         drain_seconds = _DRAIN_TIMEOUT_FACTOR * self._view.timeout_seconds
         progress = snapshot.get_progress(job.job_id)
         can_reopen = active.can_reopen and aggregators and now < active.deadline
-        if can_reopen and not has_quorums(job.config, active.budget, progress):
+        is_complete = progress.report_count >= active.invited_count
+        if can_reopen and not (is_complete or has_quorums(job.config, active.budget, progress)):
             # A new epoch discards the uncommitted updates, so it waits for owners that may commit.
             may_commit = not is_drained or _has_late_domains(snapshot, heads)
             if not (may_commit and self._is_within_quorum_timeout(active)):

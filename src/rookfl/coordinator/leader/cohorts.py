@@ -17,15 +17,15 @@ from rookfl.core.devices.selection import Cohort
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import pipeline
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.leases import LEASE_FACTOR
 from rookfl.core.rounds.nodes import Node
 from rookfl.node.peers.selection import GetReadiness
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.storage.state.rounds import read_cohort
 from rookfl.storage.state.view import ClusterView
 
-# A member that has started its prefetch counts as active for at least this long.
-_MIN_LEASE_SECONDS = 6.0
+# A member that has started its prefetch counts as active for this multiple of the time that its
+# speed implies, and for at least these seconds.
+_LEASE_FACTOR, _MIN_LEASE_SECONDS = 3, 6.0
 # With more, the others say too little about how long a first report takes.
 _MAX_UNREPORTED_SHARE = 0.75
 # By then the members of an aggregator that gives no reply have checked in at another, or have left.
@@ -113,11 +113,11 @@ class TrackedCohort:
             if (report := self._statuses[pseudonym].report)
         }
         # A member without a report has not finished the first sixteenth of its download.
-        default_seconds = max(seconds.values(), default=0.0) / LEASE_FACTOR
+        default_seconds = max(seconds.values(), default=0.0) / _LEASE_FACTOR
         if len(self._downloading_members) - len(seconds) > _MAX_UNREPORTED_SHARE * len(self.strata):
             default_seconds = math.inf
         return sum(
-            now < time + max(_MIN_LEASE_SECONDS, LEASE_FACTOR * seconds.get(key, default_seconds))
+            now < time + max(_MIN_LEASE_SECONDS, _LEASE_FACTOR * seconds.get(key, default_seconds))
             for key, time in self._downloading_members.items()
         )
 
@@ -167,11 +167,6 @@ class CohortTracker:
             cohort = await read_cohort(self._view, self._job_id, round_)
             self._cohorts.setdefault(round_.round_id, TrackedCohort(cohort))
         return self._cohorts[round_.round_id]
-
-    def count_prefetch_leases(self, round_id: int) -> int:
-        """An upper bound after the opening, because no later status is collected."""
-        cohort = self._cohorts.get(round_id)
-        return cohort.count_prefetch_leases(self._loop.time()) if cohort else 0
 
     async def collect_reports(self, job: Job) -> None:
         """Ask each aggregator what has changed in the invited rounds since its last reply."""

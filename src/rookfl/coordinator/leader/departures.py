@@ -49,7 +49,6 @@ class DepartureMonitor:
         snapshot = self._view.snapshot
         if round_ids and (current := snapshot.jobs.get(job.job_id)) == job:
             self._cancellation = opened_id, min(max_round_id, job.invited_rounds[-1].round_id)
-            self._arrivals.departure_round_id = opened_id
             reason = "too few of their devices are still waiting"
             await self._writer.cancel_invitations(snapshot, current, round_ids, reason)
 

@@ -92,7 +92,7 @@ class JobDriver:
         self._opener = RoundOpener(
             view, writer, replicator, self._selector, cohorts, select_task, select_protocol
         )
-        self._closer = RoundCloser(view, writer, arrivals, cohorts, select_protocol)
+        self._closer = RoundCloser(view, writer, arrivals, select_protocol)
         self._publisher = RoundPublisher(
             view, writer, self._closer, replicator, deriver, select_task, select_protocol
         )

@@ -185,9 +185,9 @@ class OpenRoundStatus(Struct, array_like=True):
     """What one aggregator knows of the open round beyond the committed shard heads."""
 
     round_id: int
-    # The devices that it knows of, which have not reported and whose lease has not ended.
+    # Only a leader of 0.6.0 reads these two, and abandons the round if they are below the quorum.
+    # Both count the devices that this aggregator has assigned, and has no update from.
     working_count: int
-    # Those of them that have sent a request since their assignment, or cannot renew a lease.
     retained_count: int
     # By the index of each shard that it owns: the epoch, the updates in the running sum, and a
     # lower bound of their `Progress.total_weight`.

@@ -47,8 +47,6 @@ class CheckIn(Struct, frozen=True):
     other_job_ids: Annotated[tuple[str, ...], Meta(max_length=MAX_OTHER_JOB_COUNT)] = ()
     # For up to this long, the server may send white space instead of a reply that has no news.
     hold_seconds: Annotated[float, Meta(ge=0)] = 0.0
-    # Whether the device sends status requests while it is late. Silence then means a dropout.
-    renews_lease: bool = False
 
 
 class Pending(Struct, frozen=True, tag_field="status", tag="pending"):

@@ -291,7 +291,6 @@ class Scheduler:
                     can_evaluate=self._context.can_evaluate,
                     can_prefetch=phone.can_prefetch,
                     hold_seconds=MAX_REQUESTED_HOLD_SECONDS if phone.can_prefetch else 0.0,
-                    renews_lease=phone.can_prefetch,
                 )
             finally:
                 self._hold_timeouts.remove(timeout)

@@ -220,7 +220,6 @@ constructor(
                 .put("routed_round_ids", state.routedRoundIds ?: JSONObject())
                 .put("other_job_ids", JSONArray(options.namedJobIds - jobId))
                 .put("can_evaluate", true)
-                .put("renews_lease", true)
                 .put("encodings", JSONArray(encodings))
                 .also(prefetcher::addCheckInFields)
         // One dead aggregator explains the first timeout. A second one suggests an overload.

@@ -93,13 +93,11 @@ internal class Round(
         }
         val valueSource = options.queries[jobId]
         val headers =
-            session.renewLease(assignment) {
-                when {
-                    valueSource != null -> writeAnswer(valueSource, descriptor)
-                    isEvaluation -> writeScores(trainer, descriptor)
-                    descriptor != null -> writeMaskedDelta(trainer, descriptor)
-                    else -> writeDelta(trainer)
-                }
+            when {
+                valueSource != null -> writeAnswer(valueSource, descriptor)
+                isEvaluation -> writeScores(trainer, descriptor)
+                descriptor != null -> writeMaskedDelta(trainer, descriptor)
+                else -> writeDelta(trainer)
             }
         state.recordUpdate(headers ?: return abortAssignment())
         state.saveFields()

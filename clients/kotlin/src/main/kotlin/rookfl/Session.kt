@@ -2,8 +2,6 @@ package rookfl
 
 import java.io.File
 import java.io.InputStream
-import kotlin.concurrent.thread
-import kotlin.math.max
 import okhttp3.MediaType
 import okhttp3.Request
 import okhttp3.RequestBody
@@ -12,8 +10,6 @@ import okio.BufferedSink
 import org.json.JSONObject
 
 internal const val UPLOAD_OFFSET_HEADER = "Rookfl-Upload-Offset"
-// No round has a shorter budget, although a late assignment has less of it left.
-private const val MIN_BUDGET_SECONDS = 2.0
 
 /** The requests and transfers of one call of [DeviceClient], which holds the lock of [state]. */
 internal class Session(
@@ -41,33 +37,6 @@ internal class Session(
     ): T =
         transport.retryRequest(
             target, timeoutMillis, cancellation, maxTimeoutCount, endsOnOverload, attempt)
-
-    /** While [action] is late, tells a round that lacks its quorum to wait for the device. */
-    fun <T> renewLease(assignment: JSONObject, action: () -> T): T {
-        val budgetSeconds = assignment.findNumber("budget_seconds") ?: return action()
-        val url = assignment.getString("update_url")
-        val ticket = assignment.getString("ticket")
-        val renewal = Cancellation()
-        var delayMillis = (2000 * max(budgetSeconds, MIN_BUDGET_SECONDS)).toLong()
-        thread(isDaemon = true, name = "rookfl-lease") {
-            val startNanos = System.nanoTime()
-            while (!renewal.isCancelled) {
-                // A failure must not end the training, and the cancellation ends the loop.
-                runCatching {
-                    renewal.sleepMillis(delayMillis - (System.nanoTime() - startNanos) / 1_000_000)
-                    transport.retryRequest(url, delayMillis, renewal) { request ->
-                        transport.fetchJson(request.header("Rookfl-Ticket", ticket), renewal)
-                    }
-                }
-                delayMillis *= 2
-            }
-        }
-        try {
-            return action()
-        } finally {
-            renewal.cancel()
-        }
-    }
 
     fun uploadFile(request: Request.Builder, file: File, offset: Long): JSONObject {
         val watchdog = UploadWatchdog()
