@@ -10,6 +10,8 @@ Uniform data with 0.2% positives, a log-normal regression and ten classes with Z
 **Fix.** The clip norm is the largest recent norm, as long as the mean norm stays ordinary. The `norm` limit has a minimum from the job's first round. Controls get the same margin.
 Both are in the plan, so installed apps follow them in a secure job. [The design](../minority-clipping.md) has the options.
 
+In process, a log-normal regression's mean prediction is now 0.97 of the true mean instead of 0.61, and ten Zipf classes reach 87.4% instead of 85.1%. Without any clipping they have 0.98 and 87.3%.
+
 **Cost.** Format 7 adds `norm_bounds` to the learning state. Without faults, no rounds or seconds. A wrong rate below the limit is no longer clipped: 10 or 30 times the delta on 5% of the devices costs 1.7 or 4 points at round 40.
 A job that has already lost a class needs a rollback.
 

@@ -43,7 +43,6 @@ from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.releases import skip_release_numbers
 from rookfl.core.rounds import guard, transitions
-from rookfl.core.rounds.initial_spacing import set_initial_spacing
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, check_changed_roles
 from rookfl.core.tensor_ties import TIE_SETTINGS
@@ -114,11 +113,10 @@ class JobCommands:
         if job_id not in snapshot.jobs:
             model_size = publication.record.model_size
             tombstone, expected = await self.check_creation(job_id, config, model_size)
-            record = await asyncio.to_thread(
-                set_initial_spacing, publication.record, publication.blobs
-            )
             now = self._view.clock.get_time()
-            record = transitions.set_publication_time(record, self._view.get_unix_time())
+            record = transitions.set_publication_time(
+                publication.record, self._view.get_unix_time()
+            )
             job = transitions.create_job(job_id, secrets.token_hex(16), config, record, now)
             job = structs.replace(job, provenance=provenance or Provenance())
             if tombstone.next_generation:
