@@ -7,9 +7,10 @@ import sys
 
 import pytest
 
-from rookfl.client import OperatorClient
+from rookfl.client import OperatorClient, RefusalError, RetryableError
 from rookfl.coordinator.releases.outbox import OUTBOX_CAPACITY, WebhookEvent, redact_event
 from rookfl.coordinator.releases.webhook import WebhookSender
+from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.node.config import WebhookConfig
 from rookfl.system.serialization.config_files import ConfigError
 from testkit.jobs import Job, create_config
@@ -72,6 +73,33 @@ async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, rec
     receiver.status = 204
     await wait_until(lambda: [*receiver.events.values()][-1]["data"].get("withdrawn_release") == 4)
     assert len(receiver.events) >= 5 + OUTBOX_CAPACITY
+
+
+async def test_deletion_waits_for_the_undelivered_events(job, receiver, transport):
+    operator, job_id, receiver.status = job.operator, job.job_id, 503
+    await operator.release_version(job_id, 0, skip_gate=True)
+    await operator.withdraw_release(job_id, 1)
+    await operator.stop_job(job_id)
+    arguments = job.cluster.operator_urls, job.cluster.operator_token, transport
+    with pytest.raises(RetryableError, match="webhook has not accepted 2 event"):
+        await OperatorClient(*arguments, retry_timeout_seconds=2).delete_job(job_id)
+    receiver.status = 204
+    await operator.delete_job(job_id)
+    types = [event["type"] for event in receiver.events.values()]
+    assert types == ["release.created", "release.withdrawn"]
+    assert not await list_etcd_keys(job.cluster, "outbox/")
+
+
+async def test_long_targeting_fits_the_events_of_a_release_and_its_withdrawal(create_job):
+    targeting = TargetingConfig(attributes={"model": tuple(f"{n:017}" for n in range(200))})
+    job = await create_job(1, 1, targeting=targeting)
+    for name in ("first", "second"):
+        await job.operator.release_version(job.job_id, 0, skip_gate=True, artifacts={name: b"1"})
+    status = await job.operator.withdraw_release(job.job_id, 2)
+    assert status.releases[-1].artifacts.keys() == {"first"}
+    changes = {"targeting": {"attributes": {"model": [f"{n:017}" for n in range(250)]}}}
+    with pytest.raises(RefusalError, match=r"targeting of job .* the limit is 4096"):
+        await job.operator.update_config(job.job_id, changes)
 
 
 async def test_event_is_sent_by_a_leader_whose_clock_is_a_day_ahead(receiver, transport, tmp_path):

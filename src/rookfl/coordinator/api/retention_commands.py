@@ -9,6 +9,7 @@ from msgspec import structs
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.dependencies import prepare_job_deletion, read_fenced_snapshot
 from rookfl.coordinator.api.idempotency import identify_command, is_command_stored
+from rookfl.coordinator.releases.webhook import check_outbox_delivered
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.releases import get_last_release
 from rookfl.core.rounds.dependencies import get_protected_versions
@@ -138,6 +139,7 @@ class RetentionCommands:
             if not job.is_finished or job.active_round:
                 message = f"job {job_id!r} is {job.state}; stop it first with `rookfl job stop`"
                 raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+            await check_outbox_delivered(self._view, job_id)
             tombstone = Tombstone(
                 next_generation=job.generation + 1,
                 last_round_id=job.last_used_round_id,

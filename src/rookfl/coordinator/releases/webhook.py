@@ -37,6 +37,7 @@ class WebhookSender:
         self._view = view
         self._url = config.url
         self._key = _read_key(config)
+        view.status.has_webhook = True
         # The jobs that may have undelivered events.
         self._job_ids = set(view.snapshot.jobs)
         view.events.job_listeners.append(self._observe_job)
@@ -75,15 +76,11 @@ class WebhookSender:
         """Return whether the outbox has no undelivered event left."""
         if (job := self._view.snapshot.jobs.get(job_id)) is None:
             return True
-        store, prefix = self._view.store, format_outbox_prefix(job_id)
-        cursor_key = format_cursor_key(job_id)
-        values = await store.transact(Transaction(prefix))
-        cursor = values.pop(cursor_key, None)
-        events = {key: decode_record(value, WebhookEvent) for key, value in values.items()}
-        for key, event in sorted(events.items(), key=lambda item: item[1].sequence):
+        store, cursor_key = self._view.store, format_cursor_key(job_id)
+        values, events = await _read_outbox(self._view, job_id)
+        cursor = values.get(cursor_key)
+        for key, event in events.items():
             skipped_count = event.sequence - 1 - (decode_record(cursor, int) if cursor else 0)
-            if skipped_count < 0:
-                continue
             if self._is_expired(event):
                 skipped_count += 1
             elif not (self._is_leader(job_id) and await self._post_event(session, job, event)):
@@ -125,6 +122,28 @@ class WebhookSender:
             cause = type(error).__name__
         logger.warning("job %s: webhook event %s failed with %s", job.job_id, event_id, cause)
         return False
+
+
+async def check_outbox_delivered(view: ClusterView, job_id: str) -> None:
+    """Call before the job's deletion, which the client then repeats."""
+    if view.status.has_webhook and (events := (await _read_outbox(view, job_id))[1]):
+        raise UnavailableError(
+            f"the webhook has not accepted {len(events)} event(s) of job {job_id!r}, which a "
+            "deletion would drop; repair the receiver, remove [webhook] from the coordinators' "
+            "node files, or wait until the events expire after 24 hours"
+        )
+
+
+async def _read_outbox(
+    view: ClusterView, job_id: str
+) -> tuple[dict[str, bytes], dict[str, WebhookEvent]]:
+    """Return the stored values, and the undelivered events in order. Both are by key."""
+    values = await view.store.transact(Transaction(format_outbox_prefix(job_id)))
+    cursor_key = format_cursor_key(job_id)
+    sequence = decode_record(values[cursor_key], int) if cursor_key in values else 0
+    events = [(k, decode_record(v, WebhookEvent)) for k, v in values.items() if k != cursor_key]
+    events.sort(key=lambda item: item[1].sequence)
+    return values, {key: event for key, event in events if event.sequence > sequence}
 
 
 def _read_key(config: WebhookConfig) -> bytes:

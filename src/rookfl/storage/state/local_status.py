@@ -34,6 +34,7 @@ class LocalStatus:
     min_quorum: int = 1
     requires_secure_aggregation: bool = False
     has_key_holders: bool = False
+    has_webhook: bool = False
     reaches_key_holders: bool = False
     reaches_all_key_holders: bool = False
     lacks_key_holders: bool = False
