@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import web
 
-from rookfl.auth.secret_files import RELEASE_KEY_FILE, Secret
+from rookfl.auth.secret_files import Secret
 from rookfl.coordinator.access.middleware import create_access_middleware
 from rookfl.coordinator.access.routes import create_access_routes
 from rookfl.coordinator.address_guard import AddressGuard
@@ -24,6 +24,7 @@ from rookfl.coordinator.evaluations.routes import create_evaluation_routes
 from rookfl.coordinator.leadership import LeadershipBalancer
 from rookfl.coordinator.monitoring.disk_metrics import DiskCollector
 from rookfl.coordinator.monitoring.endpoints import Monitoring
+from rookfl.coordinator.releases.release_key import ReleaseKey
 from rookfl.coordinator.releases.webhook import WebhookSender
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.aggregation.kernels import compile_kernels
@@ -73,7 +74,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             store,
             config.coordinators,
             config.plugin_timeout_seconds,
-            config.secrets_directory / RELEASE_KEY_FILE,
+            ReleaseKey(runtime.view, config.secrets_directory, config.data_directory),
         )
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
         watchdog = DiskWatchdog(config)

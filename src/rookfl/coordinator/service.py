@@ -6,7 +6,6 @@ import logging
 import math
 from collections.abc import Mapping
 from functools import partial
-from pathlib import Path
 
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.retention_commands import RetentionCommands
@@ -18,6 +17,7 @@ from rookfl.coordinator.leader.maintenance import JobMaintenance
 from rookfl.coordinator.leader.term import JobTerms
 from rookfl.coordinator.leader_placement import LeaderPlacement
 from rookfl.coordinator.releases.commands import ReleaseCommands
+from rookfl.coordinator.releases.release_key import ReleaseKey
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.coordinator.replication.recovery import BlobRecovery
 from rookfl.coordinator.replication.replicator import BlobReplicator
@@ -54,7 +54,7 @@ class Coordinator:
         store: BlobStore,
         coordinator_urls: Mapping[str, str],
         plugin_timeout_seconds: float = PLUGIN_TIMEOUT_SECONDS,
-        release_key_file: Path | None = None,
+        release_key: ReleaseKey | None = None,
     ) -> None:
         self.view = view
         view.status.coordinator_names = coordinator_urls
@@ -62,7 +62,7 @@ class Coordinator:
         self.commands = JobCommands(view, self.replicator, plugin_timeout_seconds)
         self.retention = RetentionCommands(view, self.replicator, self.commands)
         self.releases = ReleaseCommands(
-            view, transport, self.replicator, self.commands, release_key_file
+            view, transport, self.replicator, self.commands, release_key
         )
         self.evaluations = EvaluationCommands(view, self.replicator, self.commands)
         self.forecaster = DiskForecaster(view, store)

@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
-from pathlib import Path
 
 from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
+from rookfl.coordinator.api.record_sizes import check_release_size
 from rookfl.coordinator.evaluations.models import check_model_exists, read_usable_version
 from rookfl.coordinator.releases.artifacts import (
     UPLOAD_LIFETIME_SECONDS,
@@ -30,6 +30,7 @@ from rookfl.coordinator.releases.provenance import (
     find_targeting_conflict,
     read_provenance,
 )
+from rookfl.coordinator.releases.release_key import ReleaseKey
 from rookfl.coordinator.releases.signing import ReleaseSigner, sign_releases
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.rolling_upgrade import find_upgrade_wait
@@ -75,9 +76,9 @@ class ReleaseCommands:
         transport: PeerTransport,
         replicator: BlobReplicator,
         commands: JobCommands,
-        key_file: Path | None,
+        release_key: ReleaseKey | None,
     ) -> None:
-        self.signer = ReleaseSigner(view, key_file)
+        self.signer = ReleaseSigner(view, release_key)
         self._view = view
         self._transport = transport
         self._replicator = replicator
@@ -132,6 +133,7 @@ class ReleaseCommands:
             if (current.releases, current_source.targeting) != (job.releases, source.targeting):
                 raise UnavailableError(f"job {job_id!r} or its source changed meanwhile")
             release = self._address_release(current, current_source, draft)
+            check_release_size(release)
             if evaluation:
                 current_baselines = list_baselines(snapshot.jobs, current, exempt_digests)
                 check_gate(current, release, current_baselines, evaluation, recent)

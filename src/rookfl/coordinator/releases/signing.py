@@ -2,32 +2,31 @@
 
 import asyncio
 import contextlib
-from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import structs
 
-from rookfl.auth.signing_keys import format_public_key, read_signing_key
+from rookfl.auth.signing_keys import format_public_key
+from rookfl.coordinator.releases.release_key import ReleaseKey
 from rookfl.core.records.releases import History, Release, format_manifest
-from rookfl.protocol.errors import ProtocolError, UnavailableError
+from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.state import records
 from rookfl.storage.state.events import isolate_errors
 from rookfl.storage.state.view import ClusterView
-from rookfl.system.serialization.config_files import ConfigError
 
 _INTERVAL_SECONDS = 1.0
 
 
 class ReleaseSigner:
-    def __init__(self, view: ClusterView, key_file: Path | None) -> None:
+    def __init__(self, view: ClusterView, release_key: ReleaseKey | None) -> None:
         self._view = view
-        self._key_file = key_file
+        self._release_key = release_key
         # By job ID: the last public key and history that needed no new signature.
         self._checked: dict[str, tuple[str, History]] = {}
 
     async def read_key(self) -> Ed25519PrivateKey | None:
         """A cluster from before 0.6.0 has no key until its files are generated again."""
-        return await asyncio.to_thread(self._read_key)
+        return await self._release_key.load_key() if self._release_key else None
 
     async def run(self) -> None:
         """An upgrade, a rotation of the key and a restore leave releases with other signatures."""
@@ -36,16 +35,8 @@ class ReleaseSigner:
             with isolate_errors("the signing of releases"), contextlib.suppress(ProtocolError):
                 await self._sign_jobs()
 
-    def _read_key(self) -> Ed25519PrivateKey | None:
-        if not (self._key_file and self._key_file.exists()):
-            return None
-        try:
-            return read_signing_key(self._key_file)
-        except ConfigError as error:
-            raise UnavailableError(f"{self._view.node.name} cannot sign: {error}") from error
-
     async def _sign_jobs(self) -> None:
-        """Only a job's leader signs, so coordinators with different keys do not alternate."""
+        """Every coordinator reads its key, so that the cluster learns of a rotation at once."""
         view = self._view
         job_ids = [
             job.job_id
@@ -55,7 +46,7 @@ class ReleaseSigner:
             and view.snapshot.get_job_assignment(job.job_id).is_led_by(view.node)
         ]
         self._checked = {key: self._checked[key] for key in job_ids if key in self._checked}
-        if job_ids and (key := await self.read_key()):
+        if key := await self.read_key():
             for job_id in job_ids:
                 with isolate_errors(f"the signing of {job_id}"), contextlib.suppress(ProtocolError):
                     await self._sign_job(key, job_id)
