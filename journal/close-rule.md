@@ -110,7 +110,7 @@ as long as most updates take, and later rounds stay open until its 99th percenti
 
 - Strata with under 100 invitations are pooled by link class, or chance would leave one empty in most
   rounds. A stratum that is large enough and has no update holds the round until the deadline.
-- `3 / update count` is added, so a round with 15 updates or fewer never closes early.
+- `3 / update count` is added, so a round with 15 updates or fewer never closed early. It now needs [a longer silence](bugs/small-round-waits-for-deadline.md) instead.
 - The leader keeps the samples in memory, and discards them when a shard's owner fails or changes. A
   pause in the commits would look like the end of the arrivals.
 

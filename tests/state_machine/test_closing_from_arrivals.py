@@ -9,6 +9,7 @@ from rookfl.aggregator.shards import shard
 from rookfl.coordinator.leader import departures
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import pipeline
+from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.job_records import load_job
 from tests.state_machine.budgeted_fleet import (
     BUDGETED_CONFIG,
@@ -51,6 +52,29 @@ def test_round_waits_for_devices_that_cannot_reach_their_aggregator():
 
         assert (ended.round_id, ended.phase) == (job.active_round.round_id, Phase.PUBLISHED)
         assert list_open_seconds([ended])[0] > fleet.upload_timeout_seconds
+
+    run_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("is_reachable", [False, True])
+def test_devices_that_fall_back_after_their_round_show_an_unreachable_aggregator(is_reachable):
+    async def check_fleet(fleet):
+        environment, host = fleet.environment, fleet.environment.get_hosts("aggregator")[0]
+        fleet.upload_timeout_seconds = 12
+        await fleet.wait_for_rounds(2)
+        if not is_reachable:
+            environment.blocked_links |= {(DEVICE, host.name), (host.name, DEVICE)}
+        impairments = set()
+        for _ in range(40):
+            await asyncio.sleep(1)
+            impairments.add(host.view.snapshot.get_impairment(host.view.node))
+            if is_reachable:
+                # Restarted apps ask any aggregator about their ended rounds.
+                for item in fleet.silent_devices.pop(max(fleet.assignments) - 2, []):
+                    with pytest.raises(RefusalError, match="stale"):
+                        await fleet.request_status(*item)
+
+        assert ("unreachable" in impairments) != is_reachable
 
     run_fleet(check_fleet)
 

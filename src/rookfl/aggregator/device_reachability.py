@@ -2,6 +2,9 @@
 
 Such devices fall back to another aggregator, which redirects them to their shard's owner. The owner
 reads these redirects in the heartbeats, and knows how many devices have arrived.
+
+A device may fall back only after its round has ended. That counts as a redirect at the round's
+opening, so any request that the owner has had since then refutes it.
 """
 
 import contextlib
@@ -10,6 +13,8 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 
+from rookfl.auth.tickets import Ticket
+from rookfl.core.rounds.jobs import Job
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -26,6 +31,8 @@ _MAX_REPORTED_OWNER_COUNT = 8
 _EVIDENCE_SECONDS = 5.0
 # Only a new shard shows a recovery. The time without one doubles while the fault lasts.
 _MIN_HOLD_SECONDS, _MAX_HOLD_SECONDS = 60.0, 600.0
+# Per job. They cover several timeouts of a device even if every round has the shortest budget.
+_RETAINED_ROUND_COUNT = 32
 
 # By pseudonym: the time of the last event, oldest first.
 _DeviceTimes = OrderedDict[str, float]
@@ -46,7 +53,12 @@ class DeviceReachability:
         self._redirects: dict[str, _DeviceTimes] = {}
         # The most devices that one peer has redirected here. It does not fall during a hold.
         self._redirected_count = 0
+        # By job ID and round ID, oldest first: the time of the opening, and the shards' owners.
+        self._openings: dict[str, dict[int, tuple[float, dict[int, str]]]] = {}
+        # By owner: the latest opening of a late device's round, and when that device came.
+        self._late_fallbacks: dict[str, tuple[float, float]] = {}
         view.events.listeners.append(self._update_status)
+        view.events.job_listeners.append(self._record_opening)
 
     def record_request(self, pseudonym: str) -> None:
         """Call for each request with a valid ticket."""
@@ -80,6 +92,27 @@ class DeviceReachability:
             self._record_time(self._redirects.setdefault(owner, _DeviceTimes()), pseudonym)
             self._report_redirects()
 
+    def record_late_request(self, ticket: Ticket) -> None:
+        """Call for a request whose round has ended."""
+        openings, fallbacks = self._openings.get(ticket.job_id, {}), self._late_fallbacks
+        opened_at, owners = openings.get(ticket.round_id, (0.0, {}))
+        owner = owners.get(ticket.shard_index)
+        if owner is None or owner == self._view.node.instance:
+            return
+        if owner in fallbacks or len(fallbacks) < _MAX_REPORTED_OWNER_COUNT:
+            fallback = opened_at, self._view.clock.get_time()
+            fallbacks[owner] = max(fallback, fallbacks.get(owner, fallback))
+
+    def _record_opening(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if job is None or job.is_finished:
+            self._openings.pop(job_id, None)
+        elif (active := job.active_round) and active.round_id not in self._openings.get(job_id, ()):
+            openings = self._openings.setdefault(job_id, {})
+            owners = {head.index: head.owner for head in self._view.snapshot.shard_heads[job_id]}
+            openings[active.round_id] = active.opened_at, owners
+            if len(openings) > _RETAINED_ROUND_COUNT:
+                del openings[next(iter(openings))]
+
     def _record_time(self, times: _DeviceTimes, pseudonym: str) -> None:
         times[pseudonym] = self._view.clock.get_time()
         times.move_to_end(pseudonym)
@@ -90,7 +123,13 @@ class DeviceReachability:
             _remove_old_times(times, now - _REPORTED_REDIRECT_SECONDS)
         self._redirects = {owner: times for owner, times in self._redirects.items() if times}
         items = self._redirects.items()
-        status.redirect_times = {owner: next(reversed(times.values())) for owner, times in items}
+        self._late_fallbacks = {
+            owner: times
+            for owner, times in self._late_fallbacks.items()
+            if now < times[1] + _REPORTED_REDIRECT_SECONDS
+        }
+        status.redirect_times = {owner: times[0] for owner, times in self._late_fallbacks.items()}
+        status.redirect_times |= {owner: next(reversed(times.values())) for owner, times in items}
         status.redirect_counts = {owner: len(times) for owner, times in items}
 
     def _update_status(self, snapshot: Snapshot) -> None:

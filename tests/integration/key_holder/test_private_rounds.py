@@ -13,6 +13,7 @@ from testkit.guides import run_guide
 from testkit.jobs import Job
 from testkit.operations import delete_job
 from testkit.secure_jobs import MODEL, SIZE, create_secure_config, lose_sum, wait_for_blocked_reason
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 
 @pytest.fixture(scope="module")
@@ -80,6 +81,25 @@ async def test_lost_sum_is_charged_and_no_failure_of_a_holder_costs_a_round(clus
     await start_holder(cluster, last_name)
 
     assert (manifest.round_id, manifest.secure.noise.index) == (4, 4)
+
+
+async def test_job_whose_last_sum_is_lost_finishes(cluster, transport):
+    job = await create_job(Job(cluster, transport), PrivacyConfig(50, 1e-6, round_count=2))
+    await publish_zeros(job, 1)
+    job.replace_devices()
+    await lose_sum(job)
+
+    job.replace_devices()
+    opening = asyncio.create_task(job.open_round())
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while not (status := await job.operator.get_job(job.job_id)).is_finished:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+    opening.cancel()
+    await asyncio.gather(opening, return_exceptions=True)
+
+    assert (status.state, status.blocked_reason, status.latest.version) == ("finished", None, 1)
+    assert status.latest.privacy.spent_round_count == 2
+    assert (await job.operator.get_version(job.job_id, 1)).privacy.spent_round_count == 1
 
 
 @pytest.mark.parametrize(

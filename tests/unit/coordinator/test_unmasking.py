@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec import structs
@@ -80,3 +81,17 @@ async def test_list_below_the_holders_policy_is_not_sent(weights, message):
     )
     with pytest.raises(UnavailableError, match=message):
         await task
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_keys_of_an_unreadable_job_are_not_erased(is_deleted):
+    snapshot = Snapshot(unreadable_jobs={} if is_deleted else {"job": "its record is invalid"})
+    view, key_holders = SimpleNamespace(snapshot=snapshot, events=SnapshotEvents()), AsyncMock()
+    RoundUnmasker(view, key_holders)
+    before = SimpleNamespace(active_round=Round(7, Phase.OPEN, 0.0), is_secure=True)
+    [listener] = view.events.job_listeners
+
+    listener("job", before, None)
+    await asyncio.sleep(0)
+
+    assert key_holders.erase_attempts.await_count == is_deleted

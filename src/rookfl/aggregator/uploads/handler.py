@@ -217,6 +217,7 @@ class UpdateService:
             while True:
                 job = self._view.snapshot.get_job(ticket.job_id)
                 if job.has_round_ended(ticket.round_id):
+                    self._reachability.record_late_request(ticket)
                     return await self._find_published_update(job, ticket)
                 shard = self._shards.get_shard(ticket)
                 if shard is not None and shard.is_loaded:

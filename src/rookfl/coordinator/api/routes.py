@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import aiohttp
 from aiohttp import web
+from msgspec import structs
 
 from rookfl.coordinator.api.settings_checks import MAX_CONFIG_SIZE
 from rookfl.coordinator.api.sources import (
@@ -372,7 +373,7 @@ def _get_status(
         next_config=job.next_config,
         state=job.state,
         is_finished=job.is_finished,
-        latest=job.latest,
+        latest=structs.replace(job.latest, privacy=job.privacy_account),
         first_model_version=job.first_model_version,
         active_round=job.active_round,
         progress=redact_counts(snapshot.get_progress(job.job_id), role, job.is_private),

@@ -31,7 +31,7 @@ async def summarize_jobs(
             estimate_seconds_per_version(job.config, job.ended_rounds) if has_interval else None,
             await history.load_latest_accuracy(job) if is_disclosed else None,
             _find_release_number(snapshot.jobs, job),
-            job.latest.privacy.spent_epsilon if job.latest.privacy else None,
+            job.privacy_account.spent_epsilon if job.privacy_account else None,
         )
     return summaries
 

@@ -10,7 +10,7 @@ from msgspec import structs
 
 from rookfl.coordinator.leader.cohorts import CohortTracker, TrackedCohort
 from rookfl.coordinator.leader.selection import CohortSelector
-from rookfl.coordinator.leader.sum_protocols import ProtocolSelector
+from rookfl.coordinator.leader.sum_protocols import ProtocolSelector, TrainingBudgetSpentError
 from rookfl.coordinator.leader.task import Task, TaskPlan, TaskSelector
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.replication.replicator import BlobReplicator
@@ -27,6 +27,7 @@ from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.rounds.nodes import count_domains
+from rookfl.core.rounds.secure_rounds import charge_lost_sums
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -188,7 +189,14 @@ class RoundOpener:
         early_plan = await self._take_early_plan(job, round_)
         plan, device_classes, budget = early_plan or await self._plan_round(job, cohort, task)
         budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
-        attempt_keys, holder_policy, base_counts, noise = await protocol.finish_setup(job)
+        try:
+            attempt_keys, holder_policy, base_counts, noise = await protocol.finish_setup(job)
+        except TrainingBudgetSpentError:
+            if (finished := charge_lost_sums(job)) is None:
+                raise
+            finished = transitions.apply_requests(finished, self._view.clock.get_time())
+            await self._writer.commit_job(snapshot, finished)
+            return
         plan = task.add_slices(job, plan, holder_policy) if holder_policy else plan
         timer.end_step("plan")
         if self._find_domain_shortage(job):

@@ -23,12 +23,21 @@ from rookfl.core.rounds.secure_rounds import (
     find_slice_shortage,
     select_attempt_keys,
 )
-from rookfl.node.key_holders.client import AttemptKeys, AttemptLostError, KeyHolderClient
+from rookfl.node.key_holders.client import (
+    AttemptKeys,
+    AttemptLostError,
+    KeyHolderClient,
+    SumsExhaustedError,
+)
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_planned_round
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.tasks import start_task
+
+
+class TrainingBudgetSpentError(JobBlockedError):
+    """No retry can open a training round."""
 
 
 class SumSetup(NamedTuple):
@@ -132,7 +141,9 @@ class MaskedSum(SumProtocol):
         try:
             keys, policy, listed_counts, noise = await request.task
         except UnavailableError as error:
-            raise JobBlockedError(f"no secure round can open: {error.message}") from error
+            is_spent = isinstance(error, SumsExhaustedError) and not request.is_evaluation
+            error_type = TrainingBudgetSpentError if is_spent else JobBlockedError
+            raise error_type(f"no secure round can open: {error.message}") from error
         if request.is_evaluation:
             # Devices keep no history of evaluations, and the task fits its slices to the policy.
             return SumSetup(keys, policy, job.base_counts, noise)

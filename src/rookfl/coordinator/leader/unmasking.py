@@ -64,6 +64,9 @@ class RoundUnmasker:
 
     def _erase_ended_round(self, job_id: str, before: Job | None, job: Job | None) -> None:
         """Every coordinator asks, because a job can be stopped while it has no leader."""
+        if job_id in self._view.snapshot.unreadable_jobs:
+            # `job` is None as after a deletion, but the round goes on under other coordinators.
+            return
         active = before.active_round if before and before.is_secure else None
         if active and (job is None or job.has_round_ended(active.round_id)):
             task = start_task(self._key_holders.erase_attempts(job_id, active.round_id))

@@ -145,7 +145,7 @@ class CoordinatorCollector(Collector):
             (
                 "job_spent_epsilon",
                 "The privacy loss of a private job's versions.",
-                {i: job.latest.privacy.spent_epsilon for i, job in jobs if job.latest.privacy},
+                {i: job.privacy_account.spent_epsilon for i, job in jobs if job.privacy_account},
             ),
             (
                 "job_epsilon_budget",

@@ -154,13 +154,16 @@ def is_close_due(
     if merged.is_complete and budget.seconds is not None and disturbance is None:
         return True
     close_seconds = budget.unplanned_close_seconds or _guess_close_seconds(config, merged)
-    limit = config.close_tail_fraction - _CONFIDENCE_COUNT / progress.update_count
-    if age_seconds < _add_disturbance(close_seconds, disturbance) or limit <= 0:
+    if age_seconds < _add_disturbance(close_seconds, disturbance):
         return False
     if budget.unplanned_close_seconds is None and _has_long_tail(merged, age_seconds):
         return False
+    margin = _CONFIDENCE_COUNT / progress.update_count
+    limit = max(0.0, config.close_tail_fraction - margin)
+    # If no tail is small enough, a longer window without an arrival gives the same bound.
+    window_fraction = _UNPLANNED_WINDOW_FRACTION * max(1.0, margin / config.close_tail_fraction)
     return not any(
-        group.is_arriving(age_seconds, close_seconds, _UNPLANNED_WINDOW_FRACTION, limit)
+        group.is_arriving(age_seconds, close_seconds, window_fraction, limit)
         for group in _pool_strata(unplanned)
         if group.assigned_count >= min_size
     )

@@ -7,7 +7,7 @@ from rookfl.core.rounds.jobs import Job
 
 def erase_sums(job: Job, last_version: int) -> Job:
     """Drop the sums up to `last_version`, and every privacy state that no later round needs."""
-    budget, account = job.config.privacy, job.latest.privacy
+    budget, account = job.config.privacy, job.privacy_account
     is_spent = bool(budget and account and account.spent_round_count >= budget.round_count)
     return structs.replace(
         job,

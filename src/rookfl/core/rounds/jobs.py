@@ -23,6 +23,7 @@ from rookfl.core.records.releases import ARTIFACT_VERSION, History
 from rookfl.core.records.rounds import Progress, Round
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.opening import get_interval_end
+from rookfl.core.settings.privacy import PrivacyAccount
 from rookfl.core.settings.retention import RetainedBlobs
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.system.serialization.unknown_fields import (
@@ -119,6 +120,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     flagged_ranges: tuple[tuple[int, int], ...] = ()
     # In a secure job: those of the last opened round's base.
     base_counts: BaseCounts | UnsetType = UNSET
+    # Once sums that were released and never published have used up the budget: their account.
+    final_privacy: PrivacyAccount | UnsetType = UNSET
     # The aggregators that hold its devices, files and shards. Unset, all do.
     aggregator_names: tuple[str, ...] | UnsetType = UNSET
 
@@ -141,9 +144,13 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
         return 0 <= version <= self.latest.version and not self.numbering.is_skipped(version)
 
     @property
+    def privacy_account(self) -> PrivacyAccount | None:
+        return self.final_privacy or self.latest.privacy
+
+    @property
     def state(self) -> JobState:
         max_version = self.config.max_version
-        budget, account = self.config.privacy, self.latest.privacy
+        budget, account = self.config.privacy, self.privacy_account
         is_complete = (max_version and self.latest.version >= max_version) or (
             budget and account and account.spent_round_count >= budget.round_count
         )

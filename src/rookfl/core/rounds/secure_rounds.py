@@ -17,7 +17,7 @@ from rookfl.core.masking.descriptor import (
 )
 from rookfl.core.masking.noise_plans import EVALUATION_SERIES, TRAINING_SERIES, NoisePlan
 from rookfl.core.masking.policy import SliceTotals
-from rookfl.core.privacy.accounting import create_noise_budget
+from rookfl.core.privacy.accounting import close_account, create_noise_budget
 from rookfl.core.queries.rounds import create_query_descriptor
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.quality import FleetEvaluation
@@ -79,6 +79,17 @@ def describe_attempt(job: Job, round_id: int, evaluation: FleetEvaluation | None
         )
         noise = NoisePlan(budget, *position)
     return AttemptRequest(attempt, job.config.quorum, digest, noise)
+
+
+def charge_lost_sums(job: Job) -> Job | None:
+    """Return `job` as finished, once the key holders have released its last training sum.
+
+    Return None if it has opened no round, and so a deleted job with its ID has spent the budget.
+    """
+    config, account, last = job.config.privacy, job.latest.privacy, job.last_training_round
+    if job.config.query or not (config and account and last and last.invited_count):
+        return None
+    return structs.replace(job, final_privacy=close_account(config, account), blocked_reason=None)
 
 
 def limits_next_cohort(job: Job) -> bool:

@@ -93,6 +93,10 @@ class AttemptLostError(UnavailableError):
     """So many key holders have lost the attempt's key, or refuse it, that no quorum is left."""
 
 
+class SumsExhaustedError(UnavailableError):
+    """The key holders have released every sum of a series of a privacy budget."""
+
+
 class KeyHolderClient:
     def __init__(self, session: aiohttp.ClientSession, config: NodeConfig) -> None:
         # The reports that a quorum has registered, even after their uploads had timed out.
@@ -140,7 +144,7 @@ class KeyHolderClient:
             connection.is_responsive = index in replies
         last_index = max(reply.last_noise_index or 0 for reply in replies.values())
         if noise and last_index >= noise.series.sum_count:
-            raise UnavailableError(
+            raise SumsExhaustedError(
                 f"the key holders have used all {last_index} {noise.series_name} sums of the "
                 f"privacy budget of job ID {attempt.job_id!r}"
             )

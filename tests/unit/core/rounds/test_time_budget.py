@@ -352,3 +352,17 @@ def test_slow_devices_of_a_small_quorum_train_in_the_time_that_sampling_saves(
     budget = choose_budget(JobConfig(quorum=quorum), members, 0.0, [], 0, upload_size)
     expected = estimate_transfer_seconds(slow, 0, upload_size / 16) + expected_count / 5
     assert budget.seconds == pytest.approx(max(2, expected), abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("update_count", "expected_seconds"), [(16, 13), (15, 13), (10, 15), (4, 41), (3, 150)]
+)
+def test_fewer_updates_without_a_plan_need_a_longer_silence(update_count, expected_seconds):
+    config, progress = structs.replace(CONFIG, quorum=2), Progress(update_count)
+    budget = RoundBudget(unplanned_close_seconds=10.1)
+    groups = [GroupArrivals(TimingClass.UNPLANNED, "en/0", 20, [10.1] * update_count)]
+
+    def is_due(age_seconds):
+        return is_close_due(config, budget, 20, progress, groups, age_seconds)
+
+    assert next(filter(is_due, itertools.count(11))) == expected_seconds
