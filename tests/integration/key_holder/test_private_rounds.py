@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pytest
 from rookfl.core.settings.privacy import PrivacyConfig
 from testkit.guides import run_guide
 from testkit.jobs import Job
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import delete_job
 from testkit.secure_jobs import MODEL, SIZE, create_secure_config, lose_sum, wait_for_blocked_reason
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
@@ -115,3 +117,20 @@ async def test_deleting_a_job_refunds_nothing(cluster, transport, epsilon, reaso
     opening = asyncio.create_task(job.open_round())
     await wait_for_blocked_reason(job, reason)
     assert opening.cancel()
+
+
+@mark_known_bug("recovered-holder-is-omitted-from-retries")
+async def test_retry_with_new_devices_includes_a_holder_with_an_empty_disk(cluster, transport):
+    job = await create_job(Job(cluster, transport), PrivacyConfig(50, 1e-6, round_count=5))
+    await job.open_round()
+    await job.report_updates((MODEL, 1))
+    await job.wait_for_round_end()
+    name = cluster.key_holder_names[0]
+    await asyncio.to_thread(cluster.stop_node, name)
+    shutil.rmtree(cluster.directory / name / "data")
+    await start_holder(cluster, name)
+
+    manifest = await publish_zeros(job, 1)
+
+    with expect_bug():
+        assert manifest.secure.descriptor.holder_indices == [0, 1, 2, 3]
