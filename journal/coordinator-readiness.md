@@ -46,6 +46,8 @@ The test of an unwritable job directory got status 500 for the *other* job's sta
 The bound on the lag first covered a job that had just become decodable again, so the node was ready without it. One of three runs of its test showed that.
 A restored job has the same shape. Now any job with a history that this process has not listed makes the node unready at once.
 
+The listing first reused the catch-up's code, which also deletes stray files, and an existing test of the `progress` file failed. It now only fetches.
+
 ## Cost and limits
 
 - After each start the node lists every version's directory once, and reads each page of version records, before it is ready. It serves meanwhile.

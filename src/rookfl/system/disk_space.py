@@ -2,12 +2,16 @@
 
 import contextlib
 import errno
+import logging
 import math
 import shutil
+import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+
+logger = logging.getLogger(__name__)
 
 _RESERVE_FRACTION = 0.1
 # etcd allocates its log in segments of 64 MB, and a defragmentation copies its database.
@@ -15,6 +19,8 @@ _MIN_DEFAULT_RESERVE_BYTES = 128 * 2**20
 _MAX_DEFAULT_RESERVE_BYTES = 2**30
 # The job whose blob was refused may have been deleted since.
 _REFUSAL_SECONDS = 300.0
+# Unlike a lack of descriptors, these errors are the disk's.
+_UNWRITABLE_ERRNOS = errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM
 
 
 class DiskSpace:
@@ -25,6 +31,8 @@ class DiskSpace:
             reserve_bytes = min(max(share, _MIN_DEFAULT_RESERVE_BYTES), _MAX_DEFAULT_RESERVE_BYTES)
         self.reserve_bytes = reserve_bytes
         self._refused_size, self._refused_at = 0, -math.inf
+        # Why the directory took no new file at the last measurement.
+        self.write_error: str | None = None
         self._pending_bytes = 0
         self._write_ended = threading.Condition()
 
@@ -37,8 +45,22 @@ class DiskSpace:
         return shutil.disk_usage(self._directory).total
 
     def measure_available_bytes(self) -> int:
-        """Return the free space above the reserve. It can be negative."""
+        """Return the free space above the reserve. It is negative if the disk takes no writes."""
+        previous_error, self.write_error = self.write_error, self._find_write_error()
+        if self.write_error:
+            if not previous_error:
+                logger.error("%s", self.write_error)
+            return -max(1, self.reserve_bytes)
         return shutil.disk_usage(self._directory).free - self.reserve_bytes
+
+    def _find_write_error(self) -> str | None:
+        """A file system that has become read-only still reports its free space."""
+        try:
+            tempfile.TemporaryFile(dir=self._directory).close()
+        except OSError as error:
+            if error.errno in _UNWRITABLE_ERRNOS:
+                return f"cannot write to {self._directory}: {error.strerror}"
+        return None
 
     @contextlib.contextmanager
     def reserve_capacity(self, size: int) -> Iterator[None]:
@@ -66,6 +88,7 @@ class DiskSpace:
             self._refused_size, self._refused_at = size, time.monotonic()
             raise OSError(
                 errno.ENOSPC,
-                f"{size} more bytes would leave less than min_free_disk_bytes "
+                self.write_error
+                or f"{size} more bytes would leave less than min_free_disk_bytes "
                 f"({self.reserve_bytes}) free in {self._directory}",
             )

@@ -106,7 +106,7 @@ async def test_old_version_records_leave_etcd_and_survive_lost_disks(
     assert await operator.get_version(job.job_id, 57) == records[57]
     await wait_until((get_job_directory(job, name) / "progress").exists)
 
-    # A restart does not look at the old versions again. Only the scrub does, later.
+    # The catch-up after a restart skips the old versions. Only the scrub deletes there, later.
     await asyncio.to_thread(cluster.stop_node, name, signal.SIGKILL)
     unlisted_path = get_job_directory(job, name) / "1" / ("0" * 64)
     unlisted_path.touch()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import subprocess
 
 import aiohttp
 import numpy as np
@@ -96,6 +97,36 @@ def mount_small_disk(cluster, name, size):
     directory = cluster.read_node_config(name).data_directory
     script = f'cd "$0" && mount -t tmpfs -o size={size} tmpfs "$0" && cp -r . "$0" && exec "$@"'
     cluster.command_prefixes[name] = ["unshare", "-Urm", "sh", "-c", script, str(directory)]
+
+
+async def test_aggregator_with_a_read_only_disk_gets_no_work(stopped_cluster, transport):
+    cluster, name = stopped_cluster, stopped_cluster.aggregator_names[0]
+    cluster.read_node_config(name).data_directory.mkdir(mode=0o700, exist_ok=True)
+    mount_small_disk(cluster, name, 2**30)
+
+    def run_in_namespace(*arguments):
+        command = [
+            "nsenter",
+            "-U",
+            "-m",
+            "--preserve-credentials",
+            "-t",
+            cluster.get_process_ids()[name],
+        ]
+        command += [*arguments, config.data_directory]
+        subprocess.run([*map(str, command)], check=True)
+
+    with cluster:
+        job, config = Job(cluster, transport), cluster.read_node_config(name)
+        run_in_namespace("mount", "-t", "tmpfs", "-o", "ro,size=1g", "tmpfs")
+        await wait_for_metric(job, name, "node_ready", 0)
+        assert "Read-only file system" in read_log(cluster, name)
+        await job.create(create_config(8, 8))
+        assert not any(
+            config.listener.url in d.assignment.update_url for d in await job.open_round()
+        )
+        run_in_namespace("umount", "--lazy")
+        await wait_for_metric(job, name, "node_ready", 1)
 
 
 async def wait_for_state(job, expected_state):

@@ -289,8 +289,27 @@ class BlobRecovery:
             # Serving does not wait for the listing of a long history.
             if not self._view.status.accepts_work:
                 return
-            await self._update_blobs(job, self._create_empty_progress(job))
+            await self._fetch_missing_blobs(job)
         self._listed_job_ids.add(job.job_id)
+
+    async def _fetch_missing_blobs(self, job: Job) -> None:
+        """List every version's directory, whatever the progress file says."""
+
+        def list_missing_blobs(records: list[VersionRecord]) -> list[tuple[BlobId, VersionRecord]]:
+            return [
+                (job.create_blob_id(record.version, digest), record)
+                for record in records
+                for stored in [self._store.list_blobs(job.job_id, record.version, job.generation)]
+                for digest in job.get_retained_digests(record)
+                if digest not in stored
+            ]
+
+        for page_index in range(job.latest_index // PAGE_SIZE, -1, -1):
+            records = await self._read_page(job, page_index)
+            for blob_id, record in await asyncio.to_thread(list_missing_blobs, records):
+                await self._restore_blob(blob_id, record)
+        for page_index in range(job.version_page_count):
+            await self._check_blob(await self._versions.read_page_id(job, page_index))
 
     async def _update_blobs(self, job: Job, progress: _Progress) -> None:
         """Delete and fetch the blobs that have changed between `progress` and `job`."""
@@ -332,9 +351,6 @@ class BlobRecovery:
             is_current = (progress.salt_digest, progress.disk_identity) == expected
             if is_current and has_valid_checksum(content):
                 return progress
-        return self._create_empty_progress(job)
-
-    def _create_empty_progress(self, job: Job) -> _Progress:
         return _Progress(job.salt_digest, 0, 0, job.retained, self._disk_identity)
 
     def _advance_progress(self, job: Job, previous: _Progress) -> None:
