@@ -6,9 +6,11 @@ from collections import Counter
 import pytest
 
 from rookfl.coordinator.replication import replicator
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.versions.publication import Publication
 from rookfl.node.peers.lifecycle import PutBlob
 from rookfl.protocol.errors import UnavailableError
+from rookfl.tensors import compute_digest
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, Connection
 from tests.state_machine.scenarios import get_leader_host, run_scenario
@@ -107,5 +109,29 @@ def test_queue_of_an_unreachable_coordinator_does_not_delay_retries(blob_counts,
         environment.blocked_links.clear()
         for expected in await store_versions(leader, VERSION_COUNT):
             assert {key.rpartition("/")[2] for key in expected} == {leader.name, silent.name}
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("fault", ["disk", "link"])
+def test_artifact_needs_only_a_majority_of_the_running_coordinators(fault):
+    async def check_cluster(environment):
+        leader = get_leader_host(environment)
+        follower, faulty = (h for h in environment.get_hosts("coordinator") if h is not leader)
+
+        async def store_content(content):
+            blob_id = BlobId(JOB_ID, 0, compute_digest(content))
+            await leader.service.replicator.store_on_live(blob_id, content)
+            return [host.disk.read_blob(blob_id) == content for host in (leader, follower, faulty)]
+
+        assert await store_content(b"first") == [True, True, True]
+        if fault == "disk":
+            faulty.disk.is_full = True
+        else:
+            environment.blocked_links.add((leader.name, faulty.name))
+        assert await store_content(b"second") == [True, True, False]
+        follower.disk.is_full = True
+        with pytest.raises(UnavailableError, match=f"no majority.*{follower.name}"):
+            await store_content(b"third")
 
     run_scenario(check_cluster)

@@ -105,15 +105,8 @@ async def test_aggregator_with_a_read_only_disk_gets_no_work(stopped_cluster, tr
     mount_small_disk(cluster, name, 2**30)
 
     def run_in_namespace(*arguments):
-        command = [
-            "nsenter",
-            "-U",
-            "-m",
-            "--preserve-credentials",
-            "-t",
-            cluster.get_process_ids()[name],
-        ]
-        command += [*arguments, config.data_directory]
+        command = ["nsenter", "-U", "-m", "--preserve-credentials", "-t"]
+        command += [cluster.get_process_ids()[name], *arguments, config.data_directory]
         subprocess.run([*map(str, command)], check=True)
 
     with cluster:

@@ -181,7 +181,7 @@ class BlobReplicator:
     async def store_on_live(
         self, blob_id: BlobId, content: bytes, *, is_renewal: bool = False
     ) -> None:
-        """Store the blob on every running coordinator with space. They must be a majority.
+        """Store the blob on a majority, and on every other coordinator that takes it in time.
 
         With `is_renewal`, one that has the blob only updates its modification time.
         """
@@ -191,13 +191,27 @@ class BlobReplicator:
             if not (is_renewal and url and await self._transport.call(url, RenewBlob(blob_id))):
                 await self._put_blob(name, blob_id, content)
 
+        async def wait_for_store(name: str) -> None:
+            await asyncio.shield(tasks[name])
+
         live_names = {node.name for node in self._view.snapshot.live_nodes.values()}
         available = self._view.snapshot.get_available_disk_bytes()
         live_names -= {name for name, size in available.items() if size < len(content)}
         names = [name for name in self._coordinator_urls if name in live_names]
         if 2 * len(names) <= self.count_coordinators():
             raise UnavailableError(f"the running coordinators with space, {names}, are no majority")
-        await call_all(store_on, names)
+        tasks = {name: start_task(store_on(name)) for name in names}
+        try:
+            majority = self.count_coordinators() // 2 + 1
+            await call_hedged(wait_for_store, names, hedge_seconds=0, success_count=majority)
+            await asyncio.wait(tasks.values(), timeout=self._view.timeout_seconds)
+        except UnavailableError as error:
+            failed_names = [name for name, task in tasks.items() if has_failed(task)]
+            message = f"no majority has stored the file; it failed on {', '.join(failed_names)}"
+            raise UnavailableError(message, detail=error.detail) from error
+        finally:
+            for task in tasks.values():
+                task.cancel()
 
     def request_derivations(self, job: Job, request: StoreVersion) -> Confirmations:
         """Ask a majority of the coordinators to derive the version. The caller cancels the tasks.
