@@ -8,9 +8,10 @@ import aiohttp
 import numpy as np
 import pytest
 
+from rookfl.client.operator import OperatorClient
 from rookfl.cluster.local import LocalCluster
 from testkit.jobs import Job, create_config, encode_values, send_request
-from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, poll_until, wait_until
 from tests.integration.node.observation import (
     change_node_files,
     get_path,
@@ -114,6 +115,12 @@ async def test_aggregator_with_a_read_only_disk_gets_no_work(stopped_cluster, tr
         run_in_namespace("mount", "-t", "tmpfs", "-o", "ro,size=1g", "tmpfs")
         await wait_for_metric(job, name, "node_ready", 0)
         assert "Read-only file system" in read_log(cluster, name)
+        # The node's heartbeat follows its own metric.
+        for url in cluster.operator_urls:
+            await poll_until(
+                OperatorClient([url], cluster.operator_token, transport).get_cluster,
+                lambda status: not any(n.is_ready for n in status.nodes if n.name == name),
+            )
         await job.create(create_config(8, 8))
         assert not any(
             config.listener.url in d.assignment.update_url for d in await job.open_round()
