@@ -93,9 +93,8 @@ class NodeRuntime:
         if self.store.is_out_of_space:
             raise UnavailableError(f"{name} is not ready: etcd is out of space (NOSPACE alarm)")
         if view.status.is_disk_low:
-            raise UnavailableError(
-                f"{name} is not ready: its disk is full up to min_free_disk_bytes"
-            )
+            cause = self.disk_space.write_error or "its disk is full up to min_free_disk_bytes"
+            raise UnavailableError(f"{name} is not ready: {cause}")
         view.check_readiness()
         if view.node.instance not in view.snapshot.get_ready_nodes():
             raise UnavailableError(f"{name} is not ready: etcd has no ready heartbeat from it")

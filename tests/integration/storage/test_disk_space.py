@@ -114,7 +114,9 @@ async def test_aggregator_with_a_read_only_disk_gets_no_work(stopped_cluster, tr
         job, config = Job(cluster, transport), cluster.read_node_config(name)
         run_in_namespace("mount", "-t", "tmpfs", "-o", "ro,size=1g", "tmpfs")
         await wait_for_metric(job, name, "node_ready", 0)
-        assert "Read-only file system" in read_log(cluster, name)
+        assert (
+            "Read-only file system" in (await get_path(job, name, "/health/ready")).json["message"]
+        )
         # The node's heartbeat follows its own metric.
         for url in cluster.operator_urls:
             await poll_until(
