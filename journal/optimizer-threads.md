@@ -17,3 +17,22 @@ New threads probably stayed on their parent's core, since the other cores ran id
 
 The thread count follows from the input's size alone, because `core` may not ask the operating system. On one core the 8 MB step takes 0.26 s.
 What remains serial in the largest tensor are its inner products, whose order the stored versions fix, and about 15 elementwise passes.
+
+## Many small tensors
+
+A model of 65,536 tensors, the stated limit, [stalled other jobs](bugs/many-tensors-stall-other-jobs.md). A small tensor's step is Python code, so eight threads only took the GIL from each other and from the event loop.
+These are the default optimizer's seconds per step for 2^21 values, and the delay of a thread that sleeps 1 ms, on four shared cores, in one run each:
+
+| Tensors | Every tensor in any thread | Tensors under 2^15 values in one thread |
+|---|---|---|
+| 64 of 256 × 128 | 1.1 s; 2.8 ms | 1.1 s; 2.7 ms |
+| 256 of 128 × 64 | 2.6 s; 3.1 ms | 3.6 s; 1.1 ms |
+| 1,024 of 64 × 32 | 9.0 s; 3.0 ms | 12.0 s; 1.1 ms |
+| 4,096 of 32 × 16 | 16.3 s; 2.9 ms | 10.9 s; 1.2 ms |
+| 16,384 of 16 × 8 | Not run | 21.9 s; 1.5 ms |
+
+The guess was that one thread would make such a step quick. It only protects the event loop: each tensor still costs over a millisecond, so 65,536 would hold the GIL for more than a minute in every round.
+Tensors of 8,192 values still gain from threads, so the threshold is 2^12.
+
+Stepping all tensors of one shape together would remove that cost, but reorders the sums that stored versions fix, for models that no phone runs: distilgpt2 has 76 tensors.
+So a new job has at most 4,096. Existing jobs keep running, and files of up to 65,536 are still read.

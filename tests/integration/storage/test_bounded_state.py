@@ -115,5 +115,5 @@ async def test_largest_round_opens_and_is_read(cluster):
         await reader.commit()
         assert reader.snapshot.jobs[job_id] == opened
         assert len(reader.snapshot.shard_heads[job_id]) == MAX_SHARD_COUNT
-        with pytest.raises(records.OversizedRecordError, match="the limit is 131072"):
+        with pytest.raises(records.OversizedRecordError, match="the limit is 262144"):
             await writer.commit(puts={key: bytes(2**20)})

@@ -1,4 +1,5 @@
 import json
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -8,10 +9,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import array_shapes, arrays
 
+from rookfl.aggregator.uploads import parser
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.protocol.encodings import encode_quantized
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.tensors import encode_tensors, flatten_tensors, get_schema
+from rookfl.tensors import encode_tensors, flatten_tensors, get_header, get_schema
 from tests.unit.core.aggregation.decoding import decode_update
 
 TENSORS = st.dictionaries(
@@ -115,3 +117,16 @@ def test_frozen_tensor_must_be_finite_unless_its_base_is_not(encoding):
         assert parse_delta(tensors).size == 1024
     with pytest.raises(RefusalError, match="non_finite_update"):
         parse_delta(delta | {"base": invalid})
+
+
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+def test_header_of_many_tensors_is_parsed_once(encoding, monkeypatch):
+    model = {f"{index:070}": np.ones((4, 16), np.float32) for index in range(4096)}
+    body = encode_tensors(model) if encoding == "float32" else encode_quantized(model, encoding)
+    assert len(get_header(body)) > 2**18
+    parse_headers = mock.Mock(wraps=parser._parse_tensor_headers)
+    monkeypatch.setattr(parser, "_parse_tensor_headers", parse_headers)
+    update_parser = UpdateParser(get_schema(model))
+    for _ in range(3):
+        update_parser.parse_update(memoryview(bytearray(body)))
+    assert parse_headers.call_count == 1

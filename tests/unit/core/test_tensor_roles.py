@@ -260,3 +260,11 @@ def test_synthetic_body_omits_frozen_tensors(encoding):
     deltas = SyntheticDeltas({"a": (2000,), "b": (3,), "c": (2000,), "d": (5,)}, seed=0)
     buffers = SyntheticBodies(deltas, encoding, (), ("a", "d")).get_buffers("device", 1)
     assert get_schema(decode_quantized(b"".join(buffers))) == {"b": (3,), "c": (2000,)}
+
+
+def test_new_job_has_at_most_4096_tensors():
+    model = {f"layer.{index}.weight": np.full((2, 2), index, np.float32) for index in range(4097)}
+    with pytest.raises(InvalidModelError, match="4097 tensors; the limit of a new job is 4096"):
+        create_initial_version("job", JobConfig(), model)
+    model.popitem()
+    assert create_initial_version("job", JobConfig(), model).record.version == 0

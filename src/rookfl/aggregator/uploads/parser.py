@@ -43,7 +43,10 @@ _ITEM_SIZES = {"F32": 4, "U8": 1}
 _ENCODINGS = {bit_count: encoding for encoding, bit_count in CODE_BITS.items()}
 # Each row fraction has its own header.
 _CACHED_HEADER_COUNT = 64
+_MIN_CACHED_HEADER_COUNT = 4
 _MAX_CACHED_HEADER_SIZE = 2**18
+# A quantized tensor has two entries in a header. Each has its name and at most this many bytes.
+_HEADER_ENTRY_SIZE = 128
 _NO_QUANTIZATION = Quantization("float32", {})
 _JSON_ERRORS = (msgspec.DecodeError, UnicodeError, RecursionError)
 
@@ -89,7 +92,10 @@ class UpdateParser:
         self._factors = [(indices[name], factor) for name, factor in (tensor_scales or {}).items()]
         self._spans = dict(iterate_slices({name: schema[name] for name in self._names}))
         self._sampled_names = indices.keys() - (tensor_scales or {}) if accepts_samples else set()
-        self._parse_header = functools.lru_cache(_CACHED_HEADER_COUNT)(
+        header_size = sum(2 * (len(name.encode()) + _HEADER_ENTRY_SIZE) for name in schema)
+        self._max_cached_size = max(_MAX_CACHED_HEADER_SIZE, header_size)
+        count = _CACHED_HEADER_COUNT * _MAX_CACHED_HEADER_SIZE // self._max_cached_size
+        self._parse_header = functools.lru_cache(max(count, _MIN_CACHED_HEADER_COUNT))(
             functools.partial(_parse_header, schema, self._names, finite_frozen_tensors)
         )
 
@@ -97,7 +103,7 @@ class UpdateParser:
         """Return the scaled delta, which may share memory with `body` and may be non-finite."""
         header_text, data = _split_body(body)
         # A body that is nearly all header must not stay in the cache.
-        is_cacheable = len(header_text) <= _MAX_CACHED_HEADER_SIZE
+        is_cacheable = len(header_text) <= self._max_cached_size
         parse = self._parse_header if is_cacheable else self._parse_header.__wrapped__
         layout, frozen_layout, data_size, encoding, sample_spans = parse(bytes(header_text))
         if len(data) != data_size:

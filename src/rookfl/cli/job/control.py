@@ -79,12 +79,14 @@ def read_initial_model(
         list_role_warnings,
         list_unlisted_average_warnings,
     )
+    from rookfl.core.versions.publication import check_tensor_count
     from rookfl.tensors import InvalidModelError, count_parameters, get_metadata, get_schema
     from rookfl.tensors.model_import import import_model
 
     try:
         content = read_model_file(model_file)
         model, metadata = import_model(content), get_metadata(content)
+        check_tensor_count(model)
         check_roles(config, model, metadata)
     except InvalidModelError as error:
         raise CommandError(f"{model_file}: {error}") from error

@@ -1,8 +1,8 @@
 """Runs independent parts of a step in threads. No result depends on their number."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import TypeVar
 
 Item = TypeVar("Item")
@@ -11,6 +11,8 @@ Result = TypeVar("Result")
 _MAX_THREAD_COUNT = 8
 # Waking a thread takes as long as one pass over this many values.
 _MIN_VALUES_PER_THREAD = 2**17
+# A smaller tensor's step is mostly Python code, so threads would only contend for the GIL.
+_MIN_SEPARATE_TENSOR_SIZE = 2**12
 # Threads that were started for each call stayed on one core, and gained almost nothing.
 _EXECUTOR = ThreadPoolExecutor(_MAX_THREAD_COUNT - 1, "optimizer")
 
@@ -34,13 +36,32 @@ def map_in_threads(
         for index, item in remaining:
             results[index] = function(item)
 
-    futures = [_EXECUTOR.submit(process_items) for _ in range(thread_count - 1)]
+    # A cancelled call stays in the pool's queue while another job has the threads, and must not
+    # keep this step's arrays.
+    tasks = [process_items]
+    futures = [_EXECUTOR.submit(_run_first, tasks) for _ in range(thread_count - 1)]
     # The caller waits only for threads that have started, so nested calls cannot deadlock.
     process_items()
     for future in futures:
         if not future.cancel():
             future.result()
+    tasks.clear()
     return [results[index] for index in range(len(items))]
+
+
+def map_tensors(function: Callable[[str], Result], sizes: Mapping[str, int]) -> dict[str, Result]:
+    """Start with the largest tensors, and return the results in the order of their names."""
+    names = sorted(sizes, key=lambda name: -sizes[name])
+    groups = [[name] for name in names if sizes[name] >= _MIN_SEPARATE_TENSOR_SIZE]
+    groups.append(names[len(groups) :])
+    results = map_in_threads(
+        lambda group: [(name, function(name)) for name in group], groups, sum(sizes.values())
+    )
+    return dict(sorted(chain.from_iterable(results), key=lambda item: item[0]))
+
+
+def _run_first(tasks: list[Callable[[], None]]) -> None:
+    tasks[0]()
 
 
 def split_range(length: int, part_count: int) -> list[slice]:
