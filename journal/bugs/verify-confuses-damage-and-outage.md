@@ -2,7 +2,7 @@
 
 Status: fixed
 
-An independent tester (a model) read both in the code, and tests confirmed them. With a damaged sum in the archive, the version was only chain-checked and the command
+An independent tester (a model) read both in the code, and tests confirmed them, the second with a mock client. With a damaged sum in the archive, the version was only chain-checked and the command
 exited with 0. With status 503, intact versions were `FAILED`.
 
 **Cause.** A read of the archive had one result for an absent and a damaged blob, and only a failed connection counted as an outage.

@@ -23,6 +23,7 @@ from rookfl.tensors import compute_digest
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
 from testkit.operations import delete_job, run_command
+from testkit.restores import replace_saved_job
 from tests.integration.coordinator.blobs import publish_versions
 
 
@@ -211,11 +212,7 @@ async def test_restore_names_a_damaged_object(create_job, s3_url, s3_server, mon
 
 async def test_404_of_a_gateway_deletes_no_archived_manifest(create_job, s3_url, s3_proxy):
     job, archive = await create_job(1, 1), DirectoryArchive(s3_url)
-    await back_up_job(job.operator, job.job_id, s3_url)
-    await delete_job(job)
-    await job.create(create_config(1, 1))
-    for _ in range(5):
-        await job.operator.roll_back_job(job.job_id, 0)
+    await replace_saved_job(job, s3_url)
     await job.operator.archive_manifests(job.job_id, 2, archive)
 
     s3_proxy.select_fault = lambda method, path: f"/{job.job_id}/1/" in path and "no_route"

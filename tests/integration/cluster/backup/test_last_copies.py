@@ -18,9 +18,8 @@ from rookfl.core.settings.retention import RetentionConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.system.errors import ClusterError
-from testkit.jobs import create_config
 from testkit.operations import delete_job
-from testkit.restores import delete_and_restore_job
+from testkit.restores import delete_and_restore_job, replace_saved_job
 from testkit.waiting import wait_until
 from tests.integration.coordinator.blobs import get_job_directory, publish_versions
 
@@ -116,10 +115,7 @@ async def test_outdated_backup_is_deleted_without_the_live_archive(create_job, t
 
 async def test_deleted_backup_leaves_the_first_manifest_of_a_new_job(create_job, tmp_path):
     job, archive = await create_job(1, 1), DirectoryArchive(tmp_path)
-    await back_up_job(job.operator, job.job_id, tmp_path)
-    await delete_job(job)
-    await job.create(create_config(1, 1))
-    await add_versions(job, 4)
+    await replace_saved_job(job, tmp_path)
     await job.operator.archive_manifests(job.job_id, 1, archive)
 
     delete_backup(tmp_path, job.job_id)
