@@ -1,5 +1,8 @@
 """A model's word list, and the change of its rows to another vocabulary."""
 
+import json
+import re
+import unicodedata
 from collections import Counter
 from collections.abc import Sequence
 
@@ -18,9 +21,25 @@ from rookfl.tensors import (
 VOCABULARY_KEY = "rookfl.vocabulary.v1"
 MAX_VOCABULARY_BYTES = 8 * 2**20
 
+# Of the shorter list.
+_MIN_COMMON_FRACTION = 0.5
+_OUTPUT_LAYER_PATTERN = re.compile("out|head|decoder|logit|unembed|classifier", re.IGNORECASE)
+_MAX_LISTED_NAME_COUNT = 20
+
 
 def parse_vocabulary(content: bytes, name: str) -> list[str]:
     """Return the lines of a UTF-8 file, one per row of the model. Raises `InvalidModelError`."""
+    words = _decode_words(content, name)
+    for number, word in enumerate(words, 1):
+        if "\t" in word:
+            raise InvalidModelError(
+                f"line {number} of {name} is {word[:80]!r}, with a second column; "
+                "expected only the word, as `cut -f1` prints it"
+            )
+    return words
+
+
+def _decode_words(content: bytes, name: str) -> list[str]:
     if len(content) > MAX_VOCABULARY_BYTES:
         raise InvalidModelError(f"{name} exceeds the limit of {MAX_VOCABULARY_BYTES} bytes")
     try:
@@ -46,16 +65,16 @@ def format_vocabulary(words: Sequence[str]) -> str:
 def get_vocabulary(metadata: Metadata) -> list[str] | None:
     """Raises `InvalidModelError`."""
     text = metadata.get(VOCABULARY_KEY)
-    return None if text is None else parse_vocabulary(text.encode(), VOCABULARY_KEY)
+    return None if text is None else _decode_words(text.encode(), VOCABULARY_KEY)
 
 
 def remap_vocabulary(
     model: Tensors, old_words: Sequence[str], new_words: Sequence[str], patterns: Sequence[str]
 ) -> Tensors:
     """Like `extend_vocabulary`. Each old word keeps its values, at its new index."""
+    _check_common_words(old_words, new_words)
+    _check_added_words(old_words, new_words)
     indices = {word: index for index, word in enumerate(old_words)}
-    if indices.keys().isdisjoint(new_words):
-        raise InvalidModelError("the old and the new vocabulary have no common word")
     rows = [indices.get(word, len(old_words)) for word in new_words]
     return extend_vocabulary(model, len(old_words), len(new_words), patterns, rows)
 
@@ -76,8 +95,9 @@ def extend_vocabulary(
         if not any(matches_any_pattern(name, [pattern]) for name in candidates):
             lengths = sorted({length for tensor in model.values() for length in tensor.shape})
             raise InvalidModelError(
-                f"no tensor that matches {pattern!r} has an axis of old_vocabulary_size "
-                f"({old_size}); the model's longest axes are {lengths[-5:]}"
+                f"no tensor that matches {pattern!r} has an axis of "
+                f"{'the old word count' if rows else 'old_vocabulary_size'} ({old_size}); "
+                f"the model's longest axes are {lengths[-5:]}"
             )
     selected = {name: model[name] for name in candidates if matches_any_pattern(name, patterns)}
     row_bytes = sum(tensor.nbytes // old_size for tensor in selected.values())
@@ -99,4 +119,70 @@ def extend_vocabulary(
         row = mean if is_float_tensor(tensor) else np.zeros_like(mean)
         indices = rows or np.minimum(np.arange(new_size), old_size)
         extended[name] = np.concatenate([tensor, row], axis).take(indices, axis)
+    if "*" in patterns:
+        _check_default_selection(selected, old_size)
     return extended
+
+
+def _check_common_words(old_words: Sequence[str], new_words: Sequence[str]) -> None:
+    common_words = set(old_words) & set(new_words)
+    if len(common_words) < _MIN_COMMON_FRACTION * min(len(old_words), len(new_words)):
+        old_word, new_word = (
+            next(word[:80] for word in words if word not in common_words)
+            for words in (old_words, new_words)
+        )
+        raise InvalidModelError(
+            f"the old and the new vocabulary have only {len(common_words)} common words, of "
+            f"{len(old_words)} and {len(new_words)}: {old_word!r} would lose its row, and "
+            f"{new_word!r} would get a new one; expected one word per line, in the old spelling. "
+            "To replace most words, add the new ones in one job, and remove the old in the next"
+        )
+
+
+def _check_added_words(old_words: Sequence[str], new_words: Sequence[str]) -> None:
+    """Refuse an added word that is a damaged form of another, whose row it would not get."""
+
+    def normalize_word(word: str) -> str:
+        return unicodedata.normalize("NFC", word).strip()
+
+    old_set, new_set = set(old_words), set(new_words)
+    removed = {normalize_word(word): word for word in old_words if word not in new_set}
+    for number, word in enumerate(new_words, 1):
+        if word in old_set:
+            continue
+        if word.startswith("\ufeff"):
+            cause = "starts with the byte order mark of a concatenated file"
+        elif old_word := removed.get(normalize_word(word)):
+            cause = f"differs from the removed word {old_word[:80]!a} only in its form or spaces"
+        elif old_words[-1] not in new_set and _is_merged(old_words, new_words, number - 1):
+            cause = (
+                f"starts with the removed last word {old_words[-1][:80]!a}, as after `cat` of a "
+                "file without a final newline; separate the words, or move the new one"
+            )
+        else:
+            continue
+        raise InvalidModelError(f"line {number} of vocabulary_file, {word[:80]!a}, {cause}")
+
+
+def _is_merged(old_words: Sequence[str], new_words: Sequence[str], index: int) -> bool:
+    """Return whether the word at `index` extends the last old word, in that word's position."""
+    is_in_position = [*new_words[max(0, index - 1) : index]] == [*old_words[-2:-1]]
+    return is_in_position and new_words[index].startswith(old_words[-1])
+
+
+def _check_default_selection(selected: Tensors, old_size: int) -> None:
+    """A length is no evidence for more than one embedding, one output matrix and one bias."""
+    tensors = {name: tensor for name, tensor in selected.items() if is_float_tensor(tensor)}
+    layers = {name: re.sub(r"[^./]*$", "", name[-256:]) for name in tensors}
+    biased_layers = {layers[name] for name in tensors if tensors[name].size == old_size} - {""}
+    first_names: dict[str, str] = {}
+    for name, tensor in tensors.items():
+        is_output = layers[name] in biased_layers or _OUTPUT_LAYER_PATTERN.search(name)
+        kind = "bias" if tensor.size == old_size else "output" if is_output else "embedding"
+        # The copies of a tied weight are equal.
+        if not np.array_equal(tensors[first_names.setdefault(kind, name)], tensor):
+            raise InvalidModelError(
+                f"{len(selected)} tensors have an axis of length {old_size}, so the vocabulary's "
+                "are ambiguous; list those with a row per word in vocabulary_tensors: "
+                f"{json.dumps(sorted(selected)[:_MAX_LISTED_NAME_COUNT])}"
+            )
