@@ -9,6 +9,10 @@ A job needs names that are equal on every device.
 | `Variable.path` | It has a process-wide counter (`dense_7`), so a second instance of the model has other names |
 | The index in `model.weights` | Stable and public, but `frozen_tensors` patterns and errors would name numbers |
 | A walk over the layers, with default names renumbered within each parent (chosen) | Stable for a second instance and after `save` and `load_model`. It reads three private lists, hence `keras<4`. |
+| Attribute names everywhere | Every new file would be unreadable for installed apps. |
+| Numbers in the order of the attributes' names | It would silently swap the layers of stored models. |
+| The attributes in the file's metadata | `load_weights` gets only tensors, and quantized copies have no metadata. |
+| Attribute names only where a swap would [raise no error](bugs/keras-attribute-order-swaps-weights.md) (added) | The class stays in the name, since `self.dense_1` would collide with a number. |
 
 Two details would have been silent errors. `enable_lora` makes a kernel non-trainable in a trainable
 layer, which by the public attributes looks like a moving mean, so the role comes from the list in which

@@ -19,6 +19,11 @@ from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role
 # `Bidirectional` puts this before the name of its layer.
 _DIRECTION_PATTERN = "(?:forward|backward)_"
 
+# In these, Keras and PyTorch list a layer's children in the order of their assignment.
+_TRACKING_ATTRIBUTES = frozenset(
+    ("_layers", "_modules", "_torch_params", "_trainable_variables", "_non_trainable_variables")
+)
+
 _formatter = reprlib.Repr()
 _formatter.maxstring = 200
 
@@ -29,10 +34,24 @@ class _Weight(NamedTuple):
     is_buffer: bool
 
 
+class _Alias(NamedTuple):
+    """The name of a layer or variable by its attribute, such as `dense.query` for `dense_1`."""
+
+    name: str
+    # Whether a sibling of its class has equal shapes, so that a swap would raise no error.
+    is_required: bool
+
+
 def get_roles(network: keras.Layer) -> Roles:
     """Return the role of each weight, under its name in the job's model."""
+    weights = _index_weights(network)
+    saved_names = _get_saved_names(network, weights)
+    return {saved_names[name]: role for name, role in _infer_roles(weights).items()}
+
+
+def _infer_roles(weights: dict[str, _Weight]) -> Roles:
     roles: Roles = {}
-    for name, (variable, layer, is_buffer) in _index_weights(network).items():
+    for name, (variable, layer, is_buffer) in weights.items():
         if variable.trainable:
             roles[name] = "trained"
         elif layer.trainable and is_buffer:
@@ -54,14 +73,19 @@ def save_weights(network: keras.Layer, path: str | Path, *, include_frozen: bool
     roles = {
         n: role for n, role in get_roles(network).items() if include_frozen or role != "frozen"
     }
-    arrays = {name: _convert_to_array(weights[name].variable) for name in roles}
+    arrays = {
+        saved_name: _convert_to_array(weights[name].variable)
+        for name, saved_name in _get_saved_names(network, weights).items()
+        if saved_name in roles
+    }
     Path(path).write_bytes(encode_tensors(arrays, encode_roles(roles)))
 
 
 def load_weights(network: keras.Layer, model: Tensors) -> None:
     """Copy `model` into `network`. It may lack the frozen weights."""
-    weights, roles = _index_weights(network), get_roles(network)
-    model = {_match_name(name, weights): array for name, array in split_controls(model)[0].items()}
+    roles = _infer_roles(weights := _index_weights(network))
+    names = _match_names(network, split_controls(model)[0], weights)
+    model = {name: model[model_name] for model_name, name in names.items()}
     missing_names = [name for name in weights if name not in model and roles[name] != "frozen"]
     unknown_names = sorted(model.keys() - weights.keys())
     if missing_names or unknown_names:
@@ -89,8 +113,9 @@ def create_result(
 ) -> TrainingResult:
     """Return the change of `network` since `load_weights(network, model)`."""
     weights, delta = _index_weights(network), {}
+    names = _match_names(network, model, weights)
     for name, array in model.items():
-        variable = weights[_match_name(name, weights)].variable
+        variable = weights[names[name]].variable
         if variable.dtype == "bfloat16":
             array = _convert_to_array(keras.ops.cast(array, "bfloat16"))
         delta[name] = subtract_tensor(_convert_to_array(variable), array)
@@ -138,6 +163,72 @@ def _iterate_contained_tensors(value: object, visited_ids: set[int]) -> Iterator
         visited_ids.add(id(value))
         for item in value.values() if isinstance(value, dict) else value:
             yield from _iterate_contained_tensors(item, visited_ids)
+
+
+def _get_saved_names(network: keras.Layer, names: Iterable[str]) -> dict[str, str]:
+    """Return the name in a new file, by the name in `_index_weights`."""
+    aliases = {path: alias.name for path, alias in _iterate_aliases(network) if alias.is_required}
+    saved_names = {}
+    for name in names:
+        path = tuple(name.split("/"))
+        saved_names[name] = "/".join(aliases.get(path[:n], part) for n, part in enumerate(path, 1))
+    return saved_names
+
+
+def _match_names(
+    network: keras.Layer, model: Tensors, weights: dict[str, _Weight]
+) -> dict[str, str]:
+    """Return the name in `_index_weights`, by the name in `model`, which may have any alias."""
+    paths = {(*path[:-1], alias.name): path for path, alias in _iterate_aliases(network)}
+    names = {}
+    for name in model:
+        path: tuple[str, ...] = ()
+        for part in name.split("/"):
+            path = paths.get((*path, part), (*path, part))
+        names[name] = _match_name("/".join(path), weights)
+    return names
+
+
+def _iterate_aliases(
+    layer: keras.Layer, prefix: tuple[str, ...] = ()
+) -> Iterator[tuple[tuple[str, ...], _Alias]]:
+    """Yield those of the children with a default name, whose number follows the assignments."""
+    sublayers = dict(_iterate_sublayers(layer))
+    for name, sublayer in sublayers.items():
+        yield from _iterate_aliases(sublayer, (*prefix, name))
+    # No app's assignments decide the order in these.
+    if type(layer).__module__.startswith("keras.") or isinstance(
+        layer, keras.Sequential | keras.Function
+    ):
+        return
+    fields = vars(layer) | vars(layer).get("_modules", {})
+    fields = {name: value for name, value in fields.items() if name not in _TRACKING_ATTRIBUTES}
+    attributes = {key: name for name, key in sorted(_iterate_attributes(fields), reverse=True)}
+    variables = dict(_assign_names(layer._trainable_variables + layer._non_trainable_variables))
+    children = {name: x for name, x in (variables | sublayers).items() if _get_default_stem(x)}
+    layouts = Counter(
+        (_get_default_stem(child), *(tuple(variable.shape) for variable in child_variables))
+        for child in children.values()
+        if (child_variables := child.weights if isinstance(child, keras.Layer) else [child])
+    )
+    ambiguous_stems = {layout[0] for layout, count in layouts.items() if count > 1}
+    for name, child in children.items():
+        if attribute := attributes.get(id(child)):
+            stem = _get_default_stem(child)
+            yield (*prefix, name), _Alias(stem + attribute, stem in ambiguous_stems)
+
+
+def _iterate_attributes(
+    value: object, path: str = "", parent_ids: tuple[int, ...] = ()
+) -> Iterator[tuple[str, int]]:
+    """Yield the path, such as `.heads.0`, and the `id` of each layer and variable in `value`."""
+    if isinstance(value, keras.Layer | keras.Variable):
+        yield path.replace("/", "."), id(value)
+    elif isinstance(value, list | tuple | dict) and id(value) not in parent_ids:
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            # An app's layer can hold a long list of words.
+            if not isinstance(item, str | int | float):
+                yield from _iterate_attributes(item, f"{path}.{key}", (*parent_ids, id(value)))
 
 
 def _match_name(name: str, weights: dict[str, _Weight]) -> str:
@@ -223,16 +314,19 @@ def _assign_names(siblings: Iterable[Any], stem_prefix: str = "") -> Iterator[tu
     """
     counts, used_names = Counter[str](), set()
     for item in siblings:
-        stem = re.sub(r"_\d+$", "", item.name)
-        class_stem = re.sub(f"^{stem_prefix}", "", stem)
-        if class_stem.replace("_", "") != re.sub(r"[\W_]", "", type(item).__name__).lower():
-            stem = item.name
-        name = stem
+        name = stem = _get_default_stem(item, stem_prefix) or item.name
         while name in used_names:
             counts[stem] += 1
             name = f"{stem}_{counts[stem]}"
         used_names.add(name)
         yield name, item
+
+
+def _get_default_stem(item: Any, stem_prefix: str = "") -> str:
+    """Return a default name without its number, and an empty string for any other name."""
+    stem = re.sub(r"_\d+$", "", item.name)
+    class_stem = re.sub(f"^{stem_prefix}", "", stem).replace("_", "")
+    return stem if class_stem == re.sub(r"[\W_]", "", type(item).__name__).lower() else ""
 
 
 def _convert_to_array(tensor: Any) -> NDArray[Any]:

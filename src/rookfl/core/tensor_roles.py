@@ -85,7 +85,8 @@ def check_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
         if role != "frozen" and not np.isfinite(tensor).all():
             raise InvalidModelError(
                 f"tensor {name!r} has a value that is not finite in float32; "
-                "list it in frozen_tensors if it is a constant"
+                "list it in frozen_tensors if it is a constant, or run one batch before saving "
+                "if it is an observer"
             )
         if config.privacy and role == "averaged" and is_float_tensor(tensor):
             raise InvalidModelError(

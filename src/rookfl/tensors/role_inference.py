@@ -95,6 +95,10 @@ def infer_buffer_role(name: str, tensor: NDArray[Any]) -> TensorRole:
     return "frozen" if is_frozen else "averaged"
 
 
+def is_statistic(name: str) -> bool:
+    return _STATISTIC.search(normalize_name(name)) is not None
+
+
 def get_lower_bound(name: str, role: TensorRole, model: Tensors) -> float | None:
     """Return the smallest valid value of an averaged variance or quantization scale."""
     # A negative value shows that the tensor is neither, whatever its name.

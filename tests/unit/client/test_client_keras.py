@@ -219,3 +219,46 @@ def test_unbuilt_sublayer_is_refused(keras, export_weights):
     model = export_weights(network)
     assert "head/kernel" in model
     assert (9, 7) in {array.shape for array in model.values()}
+
+
+def create_projections(keras, form, attribute_names):
+    def create_projection(owner):
+        if form == "variable":
+            return owner.add_weight((4, 4))
+        layer = keras.layers.Dense(4, use_bias=False)
+        return {"layer": layer, "list": [layer], "dict": {"key": layer}}[form]
+
+    class Projections(keras.Layer):
+        def __init__(self):
+            super().__init__()
+            for name in attribute_names:
+                setattr(self, name, create_projection(self))
+
+        def call(self, values):
+            for item in self.dense_1, self.dense:
+                [projection] = keras.tree.flatten(item)
+                values = (
+                    keras.ops.matmul(values, item) if form == "variable" else projection(values)
+                )
+            return values
+
+    return keras.Sequential([keras.Input([3, 4]), Projections()])
+
+
+@pytest.mark.parametrize("form", ["layer", "list", "dict", "variable"])
+def test_order_of_assignments_does_not_swap_weights(keras, adapter, export_weights, form):
+    first = create_projections(keras, form, ["dense_1", "dense"])
+    second = create_projections(keras, form, ["dense", "dense_1"])
+    adapter.load_weights(second, model := export_weights(first))
+    np.testing.assert_array_equal(*(n.predict_on_batch(INPUTS) for n in (first, second)))
+    assert adapter.get_roles(second).keys() == model.keys()
+    assert not any(x.any() for x in adapter.create_result(second, model, 1).tensors.values())
+
+
+def test_stored_names_by_order_still_load(keras, adapter):
+    network = create_projections(keras, "layer", ["dense_1", "dense"])
+    names = "projections/dense/kernel", "projections/dense_1/kernel"
+    model = {name: np.full((4, 4), index, np.float32) for index, name in enumerate(names)}
+    adapter.load_weights(network, model)
+    assert network.layers[0].dense.get_weights()[0].min() == 1
+    assert adapter.create_result(network, model, 1).tensors.keys() == model.keys()

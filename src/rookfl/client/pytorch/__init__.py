@@ -10,13 +10,14 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from rookfl.client.pytorch.aliases import create_view, find_owners, has_equal_layout
 from rookfl.client.pytorch.names import match_names
 from rookfl.client.pytorch.proximal import discard_term, is_term_lost, set_term
 from rookfl.client.tied_copies import record_base_names
 from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
 from rookfl.tensors import Metadata, Tensors, encode_tensors
 from rookfl.tensors.control_variates import split_controls
-from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role
+from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role, is_statistic
 
 _PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
 
@@ -70,13 +71,17 @@ def encode_module(
 ) -> bytes:
     """Return a safetensors file. `is_frozen_included(name)` selects among the frozen tensors."""
     state, roles = _get_state(module), get_roles(module)
-    first_names = {id(tensor): name for name, tensor in reversed(state.items())}
+    for name, tensor in state.items():
+        # A new observer is infinite. Frozen, it would stay so; averaged, its job is refused.
+        is_buffer = not isinstance(tensor, torch.nn.Parameter)
+        if is_buffer and is_statistic(name) and not tensor.isfinite().all():
+            roles[name] = "averaged"
     # An adapter's constants can be random, so a device could not create them.
     constant_ids = _find_adapter_constants(module)
     names = [
         name
-        for tensor_id, name in first_names.items()
-        if roles[name] != "frozen" or tensor_id in constant_ids or is_frozen_included(name)
+        for name in dict.fromkeys(find_owners(state).values())
+        if roles[name] != "frozen" or id(state[name]) in constant_ids or is_frozen_included(name)
     ]
     arrays = {name: _convert_to_array(state[name]) for name in names}
     role_metadata = encode_roles({name: roles[name] for name in names})
@@ -124,7 +129,7 @@ def load_module(
                 f"tensor {name!r} has shape {model[name].shape} in the job's model "
                 f"and {tuple(target.shape)} in the module"
             )
-    for name in _select_loaded_names(targets).values():
+    for name in dict.fromkeys(_select_loaded_names(targets).values()):
         targets[name].detach().copy_(torch.tensor(model[name]))
         discard_term(targets[name])
 
@@ -136,7 +141,7 @@ def add_proximal_gradient(module: torch.nn.Module, model: Tensors, proximal_mu: 
     """
     targets = _match_tensors(module, model)
     # A file that stores both names of a tied weight must not double its term.
-    for name in _select_loaded_names(targets).values():
+    for name in dict.fromkeys(_select_loaded_names(targets).values()):
         parameter = targets[name]
         if parameter.requires_grad:
             difference = parameter.detach() - torch.tensor(model[name]).to(parameter)
@@ -155,14 +160,19 @@ def create_result(
             "lost; pass the module that load_module has loaded, with the same tensor names"
         )
     loaded_names = _select_loaded_names(targets)
-    bases = {name: model[loaded_names[id(target)]] for name, target in targets.items()}
+    bases, base_names = {}, {}
+    for name, loaded_name in loaded_names.items():
+        bases[name], loaded = model[loaded_name], targets[loaded_name]
+        if not has_equal_layout(loaded, targets[name]):
+            bases[name] = create_view(torch.tensor(bases[name]), loaded, targets[name]).numpy()
+        elif name != loaded_name:
+            base_names[name] = loaded_name
     delta = {
         name: _compute_delta(name, targets[name], bases[name])
         if name in targets
         else np.zeros(array.shape, np.float32)
         for name, array in model.items()
     }
-    base_names = {n: loaded_names[id(t)] for n, t in targets.items() if n != loaded_names[id(t)]}
     record_base_names(model, base_names)
     return TrainingResult(
         delta, example_count, is_delta=True, metrics=metrics or {}, base_names=base_names
@@ -191,12 +201,14 @@ def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.T
     return {model_names[name]: state[matches[name]] for name in names}
 
 
-def _select_loaded_names(targets: dict[str, torch.Tensor]) -> dict[int, str]:
-    """Return the name that each tensor is loaded from, by the tensor's `id`.
+def _select_loaded_names(targets: dict[str, torch.Tensor]) -> dict[str, str]:
+    """Return the name that each of `targets` is loaded from.
 
-    The copies of a tied weight can differ. The last one is loaded, as by `load_state_dict`.
+    The copies of a tied weight can differ. The last whole one is loaded, as by `load_state_dict`.
     """
-    return {id(target): name for name, target in targets.items()}
+    owners = find_owners(targets)
+    last_names = {o: n for n, o in owners.items() if targets[n].numel() == targets[o].numel()}
+    return {name: last_names[owner] for name, owner in owners.items()}
 
 
 def _get_load_options(module: torch.nn.Module) -> dict[str, Any]:
@@ -221,7 +233,17 @@ def _get_adapter_name(module: torch.nn.Module) -> str:
 
 def _list_missing_names(module: torch.nn.Module, targets: dict[str, torch.Tensor]) -> list[str]:
     loaded_ids = set(map(id, targets.values()))
-    missing = {name: t for name, t in _get_state(module).items() if id(t) not in loaded_ids}
+    owners = find_owners(state := _get_state(module))
+    loaded_owners = {
+        owner
+        for name, owner in owners.items()
+        if id(state[name]) in loaded_ids and state[name].numel() == state[owner].numel()
+    }
+    missing = {
+        name: tensor
+        for name, tensor in state.items()
+        if id(tensor) not in loaded_ids and owners[name] not in loaded_owners
+    }
     parameters = [tensor for tensor in missing.values() if isinstance(tensor, torch.nn.Parameter)]
     if not all(tensor.requires_grad for tensor in parameters) or _list_quantized_names(module):
         # The job holds adapters, and the device supplies the base model with its buffers.
@@ -272,4 +294,6 @@ def _list_quantized_names(module: torch.nn.Module) -> list[str]:
 
 
 def _convert_to_array(tensor: torch.Tensor) -> NDArray[Any]:
+    # NumPy would pin the storage, which a per-channel observer resizes.
+    tensor = tensor if isinstance(tensor, torch.nn.Parameter) else tensor.clone()
     return (tensor.float() if tensor.dtype == torch.bfloat16 else tensor).numpy(force=True)
