@@ -1,6 +1,5 @@
 """`rookfl evaluate`: score a model on held-out data."""
 
-import statistics
 from pathlib import Path
 from typing import Annotated
 
@@ -34,7 +33,8 @@ def evaluate_model(
     from rookfl.simulator.model import IncompatibleJobError
     from rookfl.simulator.population import create_population
     from rookfl.simulator.scenario import Scenario
-    from rookfl.simulator.scoring import Scorer
+    from rookfl.simulator.scoring import Scorer, compute_mean_score
+    from rookfl.simulator.text.corpus import find_recorded_vocabulary
     from rookfl.simulator.text.models import find_architecture, find_vocabulary
     from rookfl.simulator.workloads import TextWorkload
     from rookfl.tensors import get_metadata
@@ -49,14 +49,18 @@ def evaluate_model(
     try:
         model, _ = split_controls(import_model(content := read_model_file(model_file)))
         architecture = None if score else find_architecture(model)
-        vocabulary = find_vocabulary(architecture, get_metadata(content)) if architecture else None
+        metadata = get_metadata(content)
+        if architecture:
+            vocabulary = find_vocabulary(architecture, metadata)
+        else:
+            vocabulary = find_recorded_vocabulary(metadata if corpus_name else {})
     except (IncompatibleJobError, ValueError) as error:
         raise CommandError(f"{model_file}: {error}") from error
     population = create_population(Scenario(), corpus_name, vocabulary)
     with report_user_errors():
         accuracies = Scorer(population, score).score_model(model)
-    accuracy, suggestions = statistics.fmean(accuracies.values()), {}
-    if architecture and corpus_name and vocabulary:
+        accuracy, suggestions = compute_mean_score(accuracies), {}
+    if architecture and corpus_name:
         suggestions = TextWorkload(architecture, corpus_name, vocabulary).suggest_words(
             model, prefixes
         )

@@ -8,7 +8,11 @@ import math
 import re
 import shutil
 import signal
+import site
+import sys
+import sysconfig
 import tomllib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -110,7 +114,7 @@ def run_sweep(
     with report_user_errors():
         for config in configs:
             create_run(config)
-    paths = [*map(_find_source_file, functions), corpus_name and Path(corpus_name)]
+    paths = [*_list_source_files(functions), corpus_name and Path(corpus_name)]
     file_digests = [compute_digest(path.read_bytes()) for path in paths if path and path.is_file()]
     inputs = compute_digest(model), scenario, scoring_function, corpus_name, file_digests
     names = [compute_digest(msgspec.json.encode([inputs, config])) for config in configs]
@@ -120,25 +124,32 @@ def run_sweep(
         signal.signal(signal_number, _interrupt_once)
     results = []
     for number, (settings, config, name) in enumerate(zip(grid, configs, names, strict=True), 1):
-        if not (path := runs_directory / f"{name}.json").exists():
-            label = f"Run {number} of {len(grid)}"
+        label = f"Run {number} of {len(grid)}"
+        if (path := runs_directory / f"{name}.json").exists():
+            advice = f"delete {runs_directory} if its data or libraries have changed"
+            typer.echo(f"{label} is resumed from an interrupted sweep; {advice}", err=True)
+            result = msgspec.json.decode(path.read_bytes(), type=sweep.RunResult)
+        else:
             with report_user_errors():
                 run = create_run(config)
                 versions = run.iterate_versions(process_count, label, keeps_processes=True)
-                write_output_file(
-                    path, msgspec.json.encode(sweep.collect_result(settings, versions))
-                )
-        result = msgspec.json.decode(path.read_bytes(), type=sweep.RunResult)
+                with contextlib.closing(versions):
+                    result = sweep.collect_result(settings, versions)
+            # The cause may be temporary, such as a lack of memory.
+            if not result.has_failed:
+                write_output_file(path, msgspec.json.encode(result))
         results.append(msgspec.structs.replace(result, settings=settings))
 
     ranked = sweep.rank_results(results, target)
-    # The user's code may change in modules that the names do not cover.
+    # The names do not cover the files that the user's code reads.
     shutil.rmtree(runs_directory)
     if math.isinf(ranked[0].compute_accuracy()):
         reason = ranked[0].stall_reason or "its score is not finite"
         raise CommandError(f"every run failed. With {ranked[0].format_settings()}, {reason}")
     target = sweep.choose_target(results) if target is None else target
     winner = _apply_settings(base_table, ranked[0].settings) | {"initial_model": _MODEL_FILE}
+    if max_version := configs[results.index(ranked[0])].max_version:
+        winner["max_version"] = max_version
     job_id = (
         re.sub(r"[^a-z0-9]+", "-", model_file.stem.lower()).strip("-")[:63] if model_file else ""
     )
@@ -150,6 +161,9 @@ def run_sweep(
         "winner.toml": tomli_w.dumps({"jobs": {job_id or "model": winner}}).encode(),
     }.items():
         write_output_file(directory / name, content)
+    for result in results:
+        if result.stall_reason:
+            typer.echo(f"warning: {result.format_settings()}: {result.stall_reason}", err=True)
     if as_json:
         print_json(report | {"directory": str(directory)})
         return
@@ -226,15 +240,26 @@ def _create_built_in_model(corpus_name: str | None, seed: int) -> bytes:
     return encode_tensors(lstm.create_model(seed) if corpus_name else create_model("small", seed))
 
 
-def _find_source_file(function: object) -> Path | None:
-    name = function and getattr(inspect.getmodule(function), "__file__", None)
-    return Path(name) if isinstance(name, str) else None
+def _list_source_files(functions: Iterable[object]) -> list[Path]:
+    """Return the user's imported modules, and those beside them, which a function may import."""
+    libraries = sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages()
+    names = [getattr(module, "__dict__", {}).get("__file__") for module in [*sys.modules.values()]]
+    files = {Path(n) for n in names if isinstance(n, str) and not n.startswith(libraries)}
+    directories = {path.parent for path in files if path.is_absolute()}
+    for directory in directories:
+        files.update(directory.glob("*.py"))
+        for package_file in directory.glob("*/__init__.py"):
+            files.update(package_file.parent.rglob("*.py"))
+    # These count even in an installed package.
+    names = [getattr(inspect.getmodule(function), "__file__", None) for function in functions]
+    return sorted(files | {Path(name) for name in names if name})
 
 
 def _print_results(ranked: list["RunResult"], target: float) -> None:
     rows = []
     for result in ranked:
-        cells = ["stalled" if result.stall_reason else "diverged", "-", "-", "-"]
+        state = "stalled" if result.stall_reason else "diverged"
+        cells = ["failed" if result.has_failed else state, "-", "-", "-"]
         if math.isfinite(accuracy := result.compute_accuracy()):
             worst = result.compute_accuracy(of_worst_group=True)
             cells[:2] = f"{accuracy:.4g}", f"{worst:.4g} ({result.points[-1].worst_group})"
@@ -244,6 +269,3 @@ def _print_results(ranked: list["RunResult"], target: float) -> None:
     headers = "ACCURACY", "WORST_GROUP", "ROUNDS_TO_TARGET", "SECONDS_TO_TARGET"
     print_table([*ranked[0].settings, *headers], rows)
     typer.echo(f"Target: {target:.4g}")
-    for result in ranked:
-        if result.stall_reason:
-            typer.echo(f"warning: {result.format_settings()}: {result.stall_reason}", err=True)

@@ -1,8 +1,6 @@
 """Trains a job without a cluster, on a virtual clock (docs/tuning.md)."""
 
-import math
-import statistics
-from collections.abc import Iterator, Mapping, Sized
+from collections.abc import Generator, Iterator, Mapping, Sized
 from concurrent.futures import BrokenExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -20,7 +18,8 @@ from rookfl.protocol.job_config import convert_job_config
 from rookfl.simulator.model import check_model, parse_sgd_settings
 from rookfl.simulator.population import create_population
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.scoring import Scorer, ScoringFunction
+from rookfl.simulator.scoring import Scorer, ScoringFunction, compute_mean_score
+from rookfl.simulator.text.corpus import find_recorded_vocabulary
 from rookfl.simulator.text.models import find_architecture, find_vocabulary
 from rookfl.simulator.trainers import Trainer, TrainingFunctionError, UserFunction, import_function
 from rookfl.simulator.virtual.fleet import Fleet, FleetTask, call_with_seed
@@ -57,7 +56,7 @@ class SimulatedVersion:
 
     @property
     def mean_score(self) -> float:
-        return statistics.fmean(self.scores.values()) if self.scores else math.nan
+        return compute_mean_score(self.scores)
 
 
 def simulate_job(
@@ -111,7 +110,7 @@ class JobRun:
             raise ConfigError("data_by_user needs a training function, and excludes corpus")
         content = _encode_model(model)
         tensors = import_model(content)
-        architecture = vocabulary = None
+        vocabulary = find_recorded_vocabulary(get_metadata(content)) if corpus else None
         if not train:
             parse_sgd_settings(config.assigned_training)
             if corpus:
@@ -141,7 +140,7 @@ class JobRun:
         progress_label: str | None = None,
         *,
         keeps_processes: bool = False,
-    ) -> Iterator[SimulatedVersion]:
+    ) -> Generator[SimulatedVersion, None, None]:
         """Call this once. Set `keeps_processes` only if the next run has the same code."""
         self._job.workers = workers = Workers(self._task, process_count)
         is_complete = False

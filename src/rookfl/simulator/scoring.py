@@ -2,9 +2,12 @@
 
 import functools
 import math
+import re
+import statistics
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from rookfl.simulator.model import IncompatibleJobError
 from rookfl.simulator.population import Population
 from rookfl.simulator.text.corpus import Corpus
 from rookfl.simulator.text.models import find_architecture
@@ -17,6 +20,9 @@ from rookfl.tensors.control_variates import split_controls
 ScoringFunction = Callable[..., Any]
 
 _WHOLE_GROUP = "all"
+# The patterns match a lowercase key.
+_ACCURACY_PATTERN = re.compile(r"(?<![a-z])acc(uracy)?(?![a-z])")
+_LOSS_PATTERN = re.compile(r"loss(es)?\b|loss_|(?<![a-z])(perplexity|ppl|error|r?mse|nll)(?![a-z])")
 
 
 class Scorer:
@@ -42,6 +48,26 @@ class Scorer:
     @functools.cached_property
     def _workload(self) -> SyntheticWorkload:
         return SyntheticWorkload("small", self._population.scenario)
+
+
+def compute_mean_score(scores: Mapping[str, float]) -> float:
+    """Raises `IncompatibleJobError` if the keys name different metrics instead of groups."""
+    for pattern in _ACCURACY_PATTERN, _LOSS_PATTERN:
+        if len({bool(pattern.search(key.lower())) for key in scores}) > 1:
+            raise IncompatibleJobError(
+                f"the scoring function returns the metrics {list(scores)}, which have no mean; "
+                "expected one number, or one metric by group, such as {'en': 0.3, 'de': 0.2}"
+            )
+    return statistics.fmean(scores.values()) if scores else math.nan
+
+
+def check_maximized_scores(scores: Mapping[str, float]) -> None:
+    """Raises `IncompatibleJobError` for a loss, whose highest value is the worst."""
+    for key in filter(lambda key: _LOSS_PATTERN.search(key.lower()), scores):
+        raise IncompatibleJobError(
+            f"the scoring function returns {key!r}, and a sweep ranks the highest score first; "
+            "return only the accuracy, or the negative loss as a number"
+        )
 
 
 def _call_function(

@@ -17,7 +17,7 @@ from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.model import IncompatibleJobError
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.text.corpus import FULL_VOCABULARY_SIZE, Corpus, Vocabulary, load_corpus
+from rookfl.simulator.text.corpus import Corpus, Vocabulary, find_recorded_vocabulary, load_corpus
 from rookfl.simulator.text.models import ARCHITECTURES, find_architecture, find_vocabulary
 from rookfl.system.process.file_limit import raise_file_limit
 from rookfl.system.process.memory import create_allocator_environment
@@ -110,10 +110,11 @@ class Simulation:
                 await other.get_latest_version()
             if self._corpus_name is None:
                 return None
-            if self._scenario.training_function:
-                return load_corpus(self._corpus_name, FULL_VOCABULARY_SIZE)
             content = await client.download_model(version)
         try:
+            if self._scenario.training_function:
+                vocabulary = find_recorded_vocabulary(get_metadata(content))
+                return load_corpus(self._corpus_name, vocabulary)
             architecture = find_architecture(split_controls(decode_tensors(content))[0])
             vocabulary = find_vocabulary(architecture, get_metadata(content))
         except (IncompatibleJobError, InvalidModelError) as error:
@@ -127,11 +128,11 @@ class Simulation:
         context = multiprocessing.get_context("forkserver")
         connection, child_connection = context.Pipe()
         slot_indices = range(process_index, self._scenario.available_count, self._process_count)
+        # It is no daemon, which could not start the worker processes of a user's data loader.
         process = context.Process(
             target=worker.run_worker,
             args=(self._scenario, corpus, self._target, slot_indices, child_connection),
             name=f"simulator process {process_index}",
-            daemon=True,
         )
         with child_connection:
             process.start()

@@ -9,6 +9,8 @@ from matplotlib.figure import Figure
 from msgspec import Struct
 
 from rookfl.simulator.in_process import SimulatedVersion, StalledJobError
+from rookfl.simulator.scoring import check_maximized_scores
+from rookfl.simulator.trainers import TrainingFunctionError
 
 # Accuracy varies between versions, so the final one is the mean of this many.
 _FINAL_VERSION_COUNT = 5
@@ -31,6 +33,8 @@ class RunResult(Struct, frozen=True):
     settings: dict[str, object]
     points: list[Point]
     stall_reason: str | None = None
+    # Whether `stall_reason` is an error of the user's function.
+    has_failed: bool = False
 
     def compute_accuracy(self, *, of_worst_group: bool = False) -> float:
         """A run that stalled or diverged has negative infinity."""
@@ -56,14 +60,15 @@ def collect_result(settings: dict[str, object], versions: Iterable[SimulatedVers
     points = []
     try:
         for item in versions:
+            check_maximized_scores(item.scores)
             group = min(item.scores, key=item.scores.__getitem__)
             mean, worst = (
                 value if math.isfinite(value) else None
                 for value in (item.mean_score, item.scores[group])
             )
             points.append(Point(item.round_count, item.seconds, mean, group, worst))
-    except StalledJobError as error:
-        return RunResult(settings, points, str(error))
+    except (StalledJobError, TrainingFunctionError) as error:
+        return RunResult(settings, points, str(error), isinstance(error, TrainingFunctionError))
     return RunResult(settings, points)
 
 

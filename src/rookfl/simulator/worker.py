@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import gc
+import multiprocessing
+import os
 import signal
 import sys
 from dataclasses import dataclass
@@ -52,9 +54,18 @@ def run_worker(
 ) -> None:
     """Run until the job finishes, a signal arrives, or `parent` sends a message or closes."""
     sys.setswitchinterval(_THREAD_SWITCH_SECONDS)
+    # A user's function starts processes as in an ordinary program.
+    multiprocessing.set_start_method(None, force=True)
+    os.register_at_fork(after_in_child=_reset_signals)
     population = Population(scenario, corpus)
     gc.freeze()
     uvloop.run(_run_slots(population, target, slot_indices, parent))
+
+
+def _reset_signals() -> None:
+    """A signal to a forked child would otherwise stop this process's scheduler instead."""
+    signal.set_wakeup_fd(-1)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
 
 async def manage_memory() -> None:

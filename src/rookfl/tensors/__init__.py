@@ -138,7 +138,8 @@ def _iterate_data_blocks(arrays: Iterable[NDArray[Any]]) -> Iterator[memoryview]
 
 
 def decode_tensors(content: bytes) -> dict[str, NDArray[Any]]:
-    return safetensors.numpy.load(content)
+    """The names are in ascending order. The library's order differs in each call."""
+    return dict(sorted(safetensors.numpy.load(content).items()))
 
 
 def view_tensors(content: bytes) -> Tensors:

@@ -37,10 +37,14 @@ def add_controls(model: Tensors, trained_tensors: Iterable[str]) -> Tensors:
 
 
 def split_controls(extended: Tensors) -> tuple[Tensors, Tensors]:
-    """Return the model, and its controls under the names of the model's tensors."""
-    model = {name: tensor for name, tensor in extended.items() if not is_control(name)}
+    """Return the model, and its controls under the names of the model's tensors.
+
+    A user's function gets them, so they are in ascending order of name whatever their source.
+    """
+    names = sorted(extended)
+    model = {name: extended[name] for name in names if not is_control(name)}
     controls = {
-        name.removeprefix(CONTROL_PREFIX): extended[name] for name in filter(is_control, extended)
+        name.removeprefix(CONTROL_PREFIX): extended[name] for name in filter(is_control, names)
     }
     return model, controls
 

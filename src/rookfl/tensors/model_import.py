@@ -79,7 +79,7 @@ def import_model(content: bytes) -> Tensors:
         raise InvalidModelError(f"the model is truncated or corrupt: {error}") from error
     if QUANTIZATION_KEY in get_metadata(content):
         raise InvalidModelError("the model is a quantized copy; `rookfl job fetch` gets the model")
-    return {name: _convert_view(name, view) for name, view in views}
+    return {name: _convert_view(name, view) for name, view in sorted(views)}
 
 
 def parse_schema(start: bytes) -> Schema:

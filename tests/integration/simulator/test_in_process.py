@@ -17,7 +17,8 @@ from rookfl.client import TrainingResult
 from rookfl.simulator.in_process import StalledJobError, simulate_job
 from rookfl.simulator.trainers import TrainingFunctionError
 from rookfl.system.serialization.config_files import ConfigError
-from rookfl.tensors import encode_tensors
+from rookfl.tensors import decode_tensors, encode_tensors
+from rookfl.tensors.vocabulary import VOCABULARY_KEY
 
 ROOKFL = Path(sys.executable).with_name("rookfl")
 MODEL = {"weights": np.zeros((40, 64), np.float32), "base": np.ones(3, np.float32)}
@@ -197,13 +198,14 @@ def test_interrupted_sweep_resumes_and_writes_the_winner(start_sweep, tmp_path):
     output, errors = start_sweep(arguments).communicate(timeout=200)
     header, first, second = (line.split() for line in output.splitlines()[:3])
     assert not (tmp_path / "called-0.01").exists(), errors
+    assert "Run 1 of 2 is resumed" in errors
     assert (header.pop(1), first.pop(1), second.pop(1)) == ("round_interval_seconds", "0", "0")
     assert header[:3] == ["training.learning_rate", "ACCURACY", "WORST_GROUP"]
     assert (first[0], second[0], second[-2:]) == ("0.5", "0.01", ["-", "-"])
     assert float(first[1]) > 0.7 > float(second[1])
     assert (tmp_path / "out/sweep.png").read_bytes().startswith(b"\x89PNG")
     job = read_portfolio(tmp_path / "out/winner.toml")["my-model"]
-    assert (job.config.training["learning_rate"], job.config.max_version) == (0.5, None)
+    assert (job.config.training["learning_rate"], job.config.max_version) == (0.5, 8)
     assert job.model_file.read_bytes() == (tmp_path / "My_model.safetensors").read_bytes()
     assert tomllib.loads((tmp_path / "job.toml").read_text())["training"]["learning_rate"] == 1
 
@@ -227,3 +229,89 @@ def test_invalid_grid_is_refused_before_any_run(start_sweep, tmp_path, arguments
     assert message in process.communicate(timeout=200)[1]
     assert process.returncode in (1, 2)
     assert not [*tmp_path.glob("called-*"), *tmp_path.glob("sweep-*")]
+
+
+def test_sweep_after_a_change_to_a_lazily_imported_module_reuses_no_run(start_sweep, tmp_path):
+    source = USER_MODULE.replace("    delta =", "    import helper\n    delta = helper.FACTOR *")
+    (tmp_path / "user.py").write_text(source)
+    (tmp_path / "helper.py").write_text("FACTOR = 20")
+    arguments = f"{OPTIONS} --set training.learning_rate=0.01,0.5 --output-directory out --json"
+    process = start_sweep(arguments)
+    (tmp_path / "interrupted-process").write_text(str(process.pid))
+    process.communicate(timeout=100)
+    assert [*(tmp_path / "out/finished-runs").iterdir()]
+    for name in "interrupted-process", "called-0.01":
+        (tmp_path / name).unlink()
+    (tmp_path / "helper.py").write_text("FACTOR = 1")
+
+    output, errors = start_sweep(arguments).communicate(timeout=200)
+    assert (tmp_path / "called-0.01").exists(), errors
+    assert json.loads(output)["runs"][0]["settings"] == {"training.learning_rate": 0.5}
+
+
+def test_run_that_raises_is_ranked_last_with_its_error(start_sweep, tmp_path):
+    source = USER_MODULE.replace("    delta =", "    __import__('math').exp(rate)\n    delta =")
+    (tmp_path / "user.py").write_text(source)
+    process = start_sweep(f"{OPTIONS} --set training.learning_rate=900,0.5")
+    output, errors = process.communicate(timeout=200)
+    assert process.returncode == 0, errors
+    assert output.splitlines()[2].split()[:2] == ["900", "failed"]
+    assert "training.learning_rate=900: " in errors
+    assert "OverflowError" in errors
+
+
+def test_score_of_different_metrics_is_refused(start_sweep, tmp_path):
+    source = "def score(model): return {'accuracy': 0.1, 'loss': 4}"
+    (tmp_path / "metrics.py").write_text(source)
+    process = start_sweep("--score metrics:score --set cohort_size=20", "sweep job.toml")
+    assert "returns 'loss'" in process.communicate(timeout=200)[1]
+    process = start_sweep("My_model.safetensors --score metrics:score", "evaluate")
+    assert "['accuracy', 'loss'], which have no mean" in process.communicate(timeout=200)[1]
+
+
+def test_scoring_function_gets_the_tokens_of_the_recorded_vocabulary(start_sweep, tmp_path):
+    metadata = {VOCABULARY_KEY: ".\n<unknown>\n" + "".join(f"{n}\n" for n in range(20)) + "you\n"}
+    (tmp_path / "model").write_bytes(encode_tensors(MODEL, metadata))
+    (tmp_path / "tokens.py").write_text("def score(model, windows): return windows.max()")
+    process = start_sweep("model --score tokens:score --corpus text.csv --json", "evaluate")
+    assert json.loads(process.communicate(timeout=200)[0])["accuracy"] == 22
+
+
+def test_functions_and_versions_get_the_tensors_in_ascending_order():
+    names = [f"layer{index}" for index in range(10)]
+    model = {name: np.zeros(2, np.float32) for name in reversed(names)}
+
+    def train(model, settings, data):
+        assert list(model) == names
+        return TrainingResult({name: tensor + 1 for name, tensor in model.items()}, len(data))
+
+    job = {"cohort_size": 60, "quorum": 20, "max_version": 2}
+    options = {"score": lambda model: list(model) == names, "process_count": 1}
+    versions = simulate_job(model, train, DATA_BY_USER, job, **options)
+    assert [(item.mean_score, list(item.model)) for item in versions] == [(1, names)] * 2
+    assert list(decode_tensors(encode_tensors(model))) == names
+
+
+POOL_MODULE = """
+import multiprocessing
+from rookfl.client import TrainingResult
+
+def train(model, settings, data):
+    # Like the worker of a data loader with a closure.
+    process = multiprocessing.Process(target=lambda: None, daemon=True)
+    process.start()
+    process.join()
+    # Its exit sends SIGTERM to its worker.
+    with multiprocessing.Pool(1) as pool:
+        step = pool.apply(abs, [process.exitcode - 1])
+    return TrainingResult({name: tensor + step for name, tensor in model.items()}, 1)
+"""
+
+
+def test_training_function_can_start_processes(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "pool_user.py").write_text(POOL_MODULE)
+    job = {"cohort_size": 10, "quorum": 2, "max_version": 1, "optimizer": {"kind": "average"}}
+    train = importlib.import_module("pool_user").train
+    [version] = simulate_job(MODEL, train, DATA_BY_USER, job, process_count=1)
+    assert version.model["base"] == pytest.approx([2] * 3, abs=0.01)

@@ -16,6 +16,7 @@ from rookfl.simulator.model import compute_accuracies, create_model
 from rookfl.system.process.identity import identify_process
 from rookfl.tensors import decode_tensors, encode_tensors, flatten_tensors, get_schema
 from testkit.waiting import wait_until
+from tests.integration.simulator.test_in_process import POOL_MODULE
 
 ROOKFL = [sys.executable, "-m", "rookfl"]
 FAST_SCENARIO = "time_scale = 100\nramp_up_seconds = 10\n"
@@ -250,6 +251,17 @@ async def test_own_training_function_trains_in_place_or_declines(
     assert (counters["accepted_count"], counters["declined_count"]) == (3, 1)
     model = decode_tensors(await operator.get_model(job_id, 1))
     np.testing.assert_allclose(model["bias"], 3 * (1 * 1 + 2 * 2 + 3 * 3) / (1 + 2 + 3), rtol=1e-5)
+
+
+async def test_own_training_function_can_start_processes(
+    create_job, start_simulator, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "own.py").write_text(POOL_MODULE)
+    await create_job(FOREIGN_MODEL, cohort_size=3, quorum=3, max_version=1)
+    scenario_text = "available_count = 3\ngroups = [{ dropout = { rate = 0 } }]"
+    counters = read_counters(start_simulator(scenario_text, "--train", "own:train"))
+    assert counters["accepted_count"] == 3
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,8 @@ from threadpoolctl import threadpool_limits
 from rookfl.simulator.text.records import CorpusError, Record, read_records
 from rookfl.simulator.text.sources import read_packaged_records
 from rookfl.simulator.text.words import split_words
+from rookfl.tensors import Metadata
+from rookfl.tensors.vocabulary import get_vocabulary
 
 BUILT_IN_CORPUS = "built-in"
 # No word of a corpus's training users is then unknown.
@@ -115,6 +117,12 @@ def load_corpus(name: str, vocabulary: Vocabulary) -> Corpus:
     """`name` is `BUILT_IN_CORPUS` or the path of a corpus file."""
     records = read_packaged_records() if name == BUILT_IN_CORPUS else read_records(Path(name))
     return create_corpus(records, vocabulary)
+
+
+def find_recorded_vocabulary(metadata: Metadata) -> Vocabulary:
+    """Return the words that a user's model records if they fit a corpus, or else all words."""
+    words = tuple(get_vocabulary(metadata) or ())
+    return words if words[:FIRST_WORD] == _SPECIAL_WORDS else FULL_VOCABULARY_SIZE
 
 
 def create_corpus(records: Iterable[Record], selection: Vocabulary) -> Corpus:

@@ -1,6 +1,7 @@
 """A virtual job whose phones train in several processes, each of which sums like a shard."""
 
 import functools
+import multiprocessing
 import os
 import pickle
 import tempfile
@@ -54,6 +55,8 @@ class Workers:
 
 @functools.lru_cache(maxsize=1)
 def _load_shared(path: Path) -> object:
+    # Loky's start method cannot start a plain `Process`, such as the worker of a data loader.
+    multiprocessing.set_start_method(None, force=True)
     return pickle.loads(path.read_bytes())
 
 
