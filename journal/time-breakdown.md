@@ -265,3 +265,9 @@ The second new run on separate machines took 154 s, against a limit of 87 s. Med
 | 0.9 | The close to the opening, against 0.9 s: 0.2 s to close the shards, 0.5 for the sum, 0.35 for the step, 0.3 for the store and two commits. | A sum that is mostly sent before the close |
 
 The first two overlap. Half of d4def0b's time needs rounds of 6.3 s.
+
+## The eighth question
+
+At deead80c the full portfolio [stalled after a region's loss](bugs/portfolio-collapses-under-overload.md), and about 30% of each surviving coordinator's loop was TLS handshakes.
+A sixth of the cohorts did not stall, and two attempts on one machine gave at most 17 new connections a second. So only the full size can tell **which requests open those connections,
+and whether the jobs keep publishing once late replies cost neither connections nor leaderships.** The smallest cluster for that is the sixth run's servers, and 45 machines of 3 cores for the phones.

@@ -9,8 +9,12 @@ line is JSON. Start it once, at least a minute before START_UNIX_TIME. The secon
 share of the phones. Both end their measurement `--max-seconds` after the start at the latest,
 whatever the cluster's state. The machines' clocks must agree.
 
-Cut off a region `--loss-seconds` after the start. Until then the observer prints the number of jobs
-per leader. For a job alone, use `--cohorts 1x6000` and another `--prefix`.
+Cut off a region `--loss-seconds` after the start. The observer then follows the jobs until
+`--max-seconds`, and prints the number of jobs per leader. For a job alone, use `--cohorts 1x6000`
+and another `--prefix`.
+
+One machine verifies too slowly for the full size. Pass `--no-verify`, and run `rookfl verify` for
+each job on a machine of its own.
 
 If the network has the delay, set `groups = [{ round_trip_ms = { median = 0.001 } }]` in
 `--scenario`.
@@ -49,6 +53,7 @@ def run_host(
     loss_seconds: float | None = None,
     timeout_seconds: Annotated[float, typer.Option(min=1, help="For one version.")] = 120,
     max_seconds: float = 480,
+    should_verify: Annotated[bool, typer.Option("--verify/--no-verify")] = True,
     verification_seconds: Annotated[float, typer.Option(help="Its timeout.")] = 300,
     preset: Preset = "large",
     has_stored_state: StoredStateOption = False,
@@ -79,11 +84,11 @@ def run_host(
             version = jobs.WARMUP_COUNT + round_count
             await jobs.wait_for_versions(languages, lambda _: version, timeout_seconds)
             return
-        while (seconds := get_remaining_seconds(loss_seconds)) > 0:
+        while True:
+            seconds = get_remaining_seconds(loss_seconds)
             row = {"seconds_until_loss": round(seconds), "leaders": jobs.count_leaders(languages)}
             print(json.dumps(row), flush=True)
-            await asyncio.sleep(min(seconds, _LEADER_REPORT_SECONDS))
-        await jobs.wait_for_recovery(languages, start_unix_time + loss_seconds, timeout_seconds)
+            await asyncio.sleep(_LEADER_REPORT_SECONDS)
 
     async def observe_jobs():
         async with HttpTransport(cluster.ca_file) as transport:
@@ -105,7 +110,9 @@ def run_host(
     if loss_seconds is not None:
         summary |= jobs.summarize_loss(languages, start_unix_time + loss_seconds, round_count)
     print(json.dumps(summary), flush=True)
-    report_summary(summary | verify_languages(cluster_directory, languages, verification_seconds))
+    if should_verify:
+        verification = verify_languages(cluster_directory, languages, verification_seconds)
+        report_summary(summary | verification)
 
 
 if __name__ == "__main__":
