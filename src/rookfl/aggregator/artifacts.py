@@ -75,7 +75,7 @@ class ArtifactStore:
     async def fetch_file(self, blob_id: BlobId, size: int = 0) -> bytes:
         if file := self._shared_files.get(blob_id.digest):
             return file.content
-        sources = self._view.snapshot.get_coordinators()
+        sources = self._view.snapshot.rank_coordinators(blob_id.job_id)
         return await fetch_content(self._transport, sources, GetBlob(blob_id), size)
 
     async def fetch_shared_file(self, blob_id: BlobId, size: int) -> bytes:

@@ -27,6 +27,10 @@ from rookfl.tensors.control_variates import remove_controls
 
 # For each kind of data: of one job that has rounds, or of all other jobs together.
 _CACHE_SIZE = 8
+# The manifests of the other jobs. After a site's loss, the devices of every job ask for them.
+_SHARED_MANIFEST_COUNT = 64
+# For each cache. Every concurrent fetch costs a coordinator a TLS handshake, and its hedges more.
+_MAX_MANIFEST_FETCH_COUNT = 2
 # Frees the memory of a job whose devices have left.
 _CACHE_TTL_SECONDS = 600
 # Of the released models of all jobs, in bytes.
@@ -79,7 +83,7 @@ class JobCaches:
         self.rounds = RoundCache(view, self.load_model)
         self._ticket_keys = ticket_keys
         self._job_caches: dict[str, _Cache] = {}
-        self._shared_cache = _Cache(artifacts)
+        self._shared_cache = _Cache(artifacts, _SHARED_MANIFEST_COUNT)
         # Apps download a release long after the job's cache has evicted its version.
         self._released_models = LruFiles[ReleasedModel, bytes](len)
         self._fetch_release_once = alru_cache(maxsize=None, ttl=0)(self._fetch_released_model)
@@ -156,7 +160,7 @@ class JobCaches:
 
 
 class _Cache:
-    def __init__(self, artifacts: ArtifactStore) -> None:
+    def __init__(self, artifacts: ArtifactStore, manifest_count: int = _CACHE_SIZE) -> None:
         self._artifacts = artifacts
         self.load_model = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(
             artifacts.fetch_shared_file
@@ -164,7 +168,8 @@ class _Cache:
         self.load_copy = alru_cache(2 * _CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(
             self._derive_quantized_model
         )
-        self.load_entries = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(self._fetch_entries)
+        self.load_entries = alru_cache(manifest_count, ttl=_CACHE_TTL_SECONDS)(self._fetch_entries)
+        self._manifest_slots = asyncio.Semaphore(_MAX_MANIFEST_FETCH_COUNT)
         self.load_receipts = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(read_receipts)
 
     def clear(self) -> None:
@@ -193,7 +198,8 @@ class _Cache:
 
     async def _fetch_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
         blob_id = BlobId(job_id, record.version, record.manifest_digest)
-        content = await self._artifacts.fetch_file(blob_id)
+        async with self._manifest_slots:
+            content = await self._artifacts.fetch_file(blob_id)
         return {entry.pseudonym: entry for entry in decode_manifest_updates(content)}
 
 

@@ -12,6 +12,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
 
 from rookfl.auth.key_rings import KeyRing
+from rookfl.node.accept_loop import accept_connections
 from rookfl.node.certificate_reload import watch_server_context
 from rookfl.node.config import ListenerConfig, TlsConfig
 from rookfl.node.http_protocol import IDLE_TIMEOUT_SECONDS, limit_body_stall
@@ -116,10 +117,14 @@ async def serve_routes(
         read_bufsize=BUFFER_SIZE,
     )
     try:
-        server = await loop.create_server(
-            create_protocol, sock=server_socket, ssl=ssl_context, backlog=BACKLOG
-        )
-        with contextlib.closing(server):
+        server_socket.setblocking(False)
+        server_socket.listen(BACKLOG)
+        task = asyncio.create_task(accept_connections(server_socket, ssl_context, create_protocol))
+        try:
             yield
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
     finally:
+        server_socket.close()
         await runner.cleanup()

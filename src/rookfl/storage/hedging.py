@@ -1,10 +1,12 @@
 """Hedged requests: an unresponsive server costs a short delay and not a full timeout."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 from rookfl.protocol.errors import UnavailableError
+from rookfl.system.timeouts import limit_wait
 
 Target = TypeVar("Target")
 Result = TypeVar("Result")
@@ -37,10 +39,12 @@ async def call_hedged(
             for target in targets[len(tasks) : success_count + len(errors) + hedge_count]:
                 tasks.append(asyncio.create_task(call(target)))
                 running.append(tasks[-1])
-            timeout = hedge_seconds if len(tasks) < len(targets) else None
-            done, _ = await asyncio.wait(running, timeout=timeout, return_when="FIRST_COMPLETED")
+            with contextlib.suppress(TimeoutError):
+                async with limit_wait(hedge_seconds if len(tasks) < len(targets) else None):
+                    await asyncio.wait(running, return_when="FIRST_COMPLETED")
+            done = [task for task in running if task.done()]
             hedge_count += not done
-            for task in [task for task in running if task in done]:
+            for task in done:
                 running.remove(task)
                 try:
                     results.append(task.result())

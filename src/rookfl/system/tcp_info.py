@@ -5,10 +5,18 @@ import struct
 import sys
 
 # The fields of `struct tcp_info`.
+_STATE = struct.Struct("B")
 _UNACKED = struct.Struct("24xI")
 _LAST_DATA_RECV_MILLISECONDS = struct.Struct("52xI")
 _RTT_MICROSECONDS = struct.Struct("68xI")
 _BYTES_ACKED = struct.Struct("120xQ")
+# TCP_CLOSE follows a reset, and TCP_CLOSE_WAIT a FIN.
+_CLOSED_STATES = 7, 8
+
+
+def has_peer_closed(connection: socket.socket) -> bool:
+    """Return whether a FIN or a reset has arrived, also behind unread bytes."""
+    return _read_field(connection, _STATE) in _CLOSED_STATES
 
 
 def measure_silence_seconds(connection: socket.socket) -> float:

@@ -4,6 +4,7 @@ import asyncio
 import gc
 from collections import Counter
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -229,6 +230,27 @@ async def test_aggregator_derives_the_files_of_a_failed_owner(monkeypatch, fault
     for item in (healthy, cluster):
         item.publish_version()
     assert await run_rounds(cluster, 1) == await run_rounds(healthy, 1) * 3
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_selector_loads_a_model_only_if_the_aggregators_fail(monkeypatch, is_refused):
+    monkeypatch.setattr(derivation, "get_hedge_seconds", lambda _: 0.01)
+    cluster = FakeCluster(aggregator_count=2)
+    selector, call = FakeAggregator(cluster, "selector"), cluster.call
+    cluster.is_assigned = lambda _, node: node is not selector.node
+    selector.load_model = mock.AsyncMock(side_effect=selector.load_model)
+    cluster.publish_version()
+    file = await cluster.service.describe_copy(cluster.job, NEAR, None)
+
+    async def call_late(peer_url, request):
+        await asyncio.sleep(0.1)
+        if is_refused:
+            raise UnavailableError("injected")
+        return await call(peer_url, request)
+
+    cluster.call = call_late
+    assert compute_digest(await selector.service.load_file(identify_file(file))) == file.digest
+    assert selector.load_model.called == is_refused
 
 
 async def test_cdn_name_hides_the_digest_and_cannot_be_changed():

@@ -4,6 +4,7 @@ Derivations are deterministic, so an aggregator that gets no prompt reply derive
 """
 
 import asyncio
+import contextlib
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -131,7 +132,8 @@ class FileDeriver:
         job_id = derivation.copy.job_id
         if (job := self._jobs.get(job_id)) and derivation in job.files:
             return job.files.get_file(derivation)
-        if is_local or self.is_owner(job_id, derivation.copy.kind):
+        is_assigned = self._view.snapshot.is_assigned(job_id, self._view.node)
+        if is_local or (is_assigned and self.is_owner(job_id, derivation.copy.kind)):
             return await self._derive_once(derivation)
         return await self._request_once(derivation)
 
@@ -162,7 +164,15 @@ class FileDeriver:
             return file
 
         seconds = get_hedge_seconds(copy.record.model_size // 4)
-        return (await call_hedged(fetch_from, [owner, self._view.node], hedge_seconds=seconds))[0]
+        snapshot, own = self._view.snapshot, self._view.node
+        if snapshot.is_assigned(copy.job_id, own):
+            return (await call_hedged(fetch_from, [owner, own], hedge_seconds=seconds))[0]
+        # This node lacks the models. After a site's loss, every selector would fetch every job's.
+        nodes = snapshot.get_active_aggregators(copy.job_id).values()
+        peers = sorted(nodes, key=lambda node: node != owner)[:2]
+        with contextlib.suppress(UnavailableError):
+            return (await call_hedged(fetch_from, peers, hedge_seconds=seconds))[0]
+        return await self._derive_once(derivation)
 
     async def _derive_file(self, derivation: Derivation) -> DerivedBytes | None:
         copy, is_difference, base = derivation

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -81,12 +81,12 @@ class _SharedDerivation:
     round_id: int
     digests: list[str | None]
     task: asyncio.Task[Derivation]
-    store_tasks: list[asyncio.Task[str]] = field(default_factory=list)
+    store_task: asyncio.Task[str] | None = None
 
     def cancel(self) -> None:
         self.task.cancel()
-        for task in self.store_tasks:
-            task.cancel()
+        if self.store_task:
+            self.store_task.cancel()
 
 
 def allows_early_derivation(job: Job) -> bool:
@@ -158,8 +158,12 @@ class VersionDeriver:
             await self._replicator.store_blobs(self._view.node.name, job, publication)
             return publication.record.manifest_digest
 
-        task = start_task(write_blobs())
-        shared.store_tasks = [task, *(other for other in shared.store_tasks if not other.done())]
+        if shared.store_task is None or shared.store_task.done():
+            shared.store_task = start_task(write_blobs())
+        task = shared.store_task
+        await asyncio.wait([task], timeout=request.max_wait_seconds)
+        if not task.done():
+            return b""
         try:
             manifest_digest = await _wait_for_task(task)
         except InvalidRoundError as error:
@@ -193,9 +197,9 @@ class VersionDeriver:
         shared = self._derivations.get(job_id)
         if shared is None or (job and not job.has_round_ended(shared.round_id)):
             return
-        if job and job.latest.round_id == shared.round_id and (tasks := shared.store_tasks):
+        if job and job.latest.round_id == shared.round_id and shared.store_task:
             # The two other coordinators were faster.
-            tasks[0].add_done_callback(lambda _: self._remove_derivation(job_id, shared))
+            shared.store_task.add_done_callback(lambda _: self._remove_derivation(job_id, shared))
         else:
             self._remove_derivation(job_id, shared)
 

@@ -36,7 +36,9 @@ logger = logging.getLogger(__name__)
 # For this long after a slow or failed publication, every coordinator derives each version.
 _LATENESS_SECONDS = 60.0
 # In multiples of node_timeout_seconds.
-_MAX_HEDGE_FACTOR = 2
+_MAX_HEDGE_FACTOR = 5
+# For this long, a follower may reply that it is still deriving or writing a version.
+_MAX_DERIVATION_FACTOR = 15
 # Versions in transit to one peer. With more, all of them time out (journal/overload-control.md).
 _MAX_CONCURRENT_TRANSFER_COUNT = 2
 # A version with fewer bytes does not wait for those of other jobs.
@@ -220,9 +222,12 @@ class BlobReplicator:
         """
 
         async def request_derivation(url: str) -> StoredVersion:
-            reply = await self._transport.call(url, request)
-            return msgspec.msgpack.decode(reply, type=StoredVersion)
+            for _ in range(_MAX_DERIVATION_FACTOR):
+                if reply := await self._transport.call(url, request):
+                    return msgspec.msgpack.decode(reply, type=StoredVersion)
+            raise UnavailableError(f"{url} is still deriving the version")
 
+        request = msgspec.structs.replace(request, max_wait_seconds=self._view.timeout_seconds)
         urls, names = self._coordinator_urls, self._rank_names(job)
         is_late = asyncio.get_running_loop().time() <= self._late_at + _LATENESS_SECONDS
         # If most coordinators are late, more derivations would only delay them further.
@@ -250,7 +255,7 @@ class BlobReplicator:
             # If this node was slow, its followers are too, and a hedge would add to their load.
             own_seconds = self._view.clock.get_time() - job.active_round.phase_started_at
             limit_seconds = _MAX_HEDGE_FACTOR * self._view.timeout_seconds
-            hedge_seconds = max(hedge_seconds, min(own_seconds / 2, limit_seconds))
+            hedge_seconds = max(hedge_seconds, min(own_seconds, limit_seconds))
 
         async def store_on(name: str) -> tuple[str, bytes]:
             node = self._view.snapshot.nodes.get(name)

@@ -11,6 +11,10 @@ class ContentRequest(PeerRequest, frozen=True):
     """Its last field is a large `content`, which is sent and decoded without a copy."""
 
 
+class FileRequest(PeerRequest, frozen=True):
+    """Its reply is a whole file, which would cost more than a new connection if it is cancelled."""
+
+
 class TransferRequest(PeerRequest, frozen=True):
     """The next round waits for its large reply, so such requests have their own connections."""
 

@@ -3,13 +3,13 @@
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import ReleasedModel
-from rookfl.node.peers import PeerRequest, TransferRequest
+from rookfl.node.peers import FileRequest, PeerRequest, TransferRequest
 
 # The reply to `GetBlob` after a read error. It has no blob's digest, and does not confirm a loss.
 UNREADABLE_REPLY = b"unreadable"
 
 
-class GetBlob(PeerRequest, frozen=True):
+class GetBlob(FileRequest, frozen=True):
     """To a coordinator, or to an aggregator for a model. Without a copy, the reply is empty."""
 
     blob_id: BlobId
@@ -38,7 +38,7 @@ class StageVersion(PeerRequest, frozen=True):
 CopyFields = tuple[VersionRecord, VersionRecord | None, str]
 
 
-class GetDerivedFile(PeerRequest, frozen=True):
+class GetDerivedFile(FileRequest, frozen=True):
     """To the aggregator that owns `copy`. The reply is its `DerivedBytes`, or nil."""
 
     job_id: str

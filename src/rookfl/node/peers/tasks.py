@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from rookfl.core.aggregation import packing
 from rookfl.core.rounds.jobs import ShardHead
-from rookfl.node.peers import ContentRequest, PeerRequest, TransferRequest
+from rookfl.node.peers import ContentRequest, FileRequest, PeerRequest, TransferRequest
 from rookfl.protocol.errors import UnavailableError
 from rookfl.tensors import Buffer, IntVector
 
@@ -19,6 +19,8 @@ class StoreVersion(PeerRequest, frozen=True):
     round_id: int
     heads: list[ShardHead]
     value_count: int | None
+    # The reply is empty if the version is not stored by then. A leader of format 6 sends None.
+    max_wait_seconds: float | None = None
 
 
 class StoredVersion(Struct, frozen=True):
@@ -50,7 +52,7 @@ class ClosedShard(Struct, frozen=True):
     value_count: int
 
 
-class GetCheckpoint(PeerRequest, frozen=True):
+class GetCheckpoint(FileRequest, frozen=True):
     """To an aggregator. The reply is empty if it has no copy."""
 
     digest: str

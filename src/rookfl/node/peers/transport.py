@@ -1,6 +1,5 @@
 """Sends requests to peers over HTTP."""
 
-import asyncio
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
@@ -11,11 +10,13 @@ import aiohttp
 import msgspec
 
 from rookfl.auth.key_rings import KeyRing
-from rookfl.node.peers import ContentRequest, PeerRequest, PollRequest, TransferRequest
+from rookfl.node.peers import ContentRequest, FileRequest, PeerRequest, PollRequest, TransferRequest
 from rookfl.node.peers.polls import PollChannel, UpgradeRefusedError
 from rookfl.node.send_progress import MonitoredBody
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.messagepack import encode_parts
+from rookfl.system.tasks import run_to_completion
+from rookfl.system.timeouts import limit_wait
 
 PEER_PATH = "/v1/peer"
 # A connection moves one buffer per loop iteration. With aiohttp's default size, a checkpoint takes
@@ -63,7 +64,7 @@ class HttpPeerTransport:
         timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
         # `sock_read` starts once the kernel has the body, which may leave slowly.
         has_content = isinstance(request, ContentRequest)
-        return await send_peer_request(
+        exchange = send_peer_request(
             self._transfer_session if isinstance(request, TransferRequest) else self._session,
             self._peer_token,
             peer_url + PEER_PATH,
@@ -72,6 +73,10 @@ class HttpPeerTransport:
             head_timeout_seconds=None if has_content else timeout_seconds,
             stall_timeout_seconds=timeout_seconds if has_content else None,
         )
+        if has_content or isinstance(request, FileRequest):
+            return await exchange
+        # HTTP/1.1 cancels a request by closing its connection.
+        return await run_to_completion(exchange)
 
     def _get_channel(self, peer_url: str) -> PollChannel:
         token, channels = self._peer_token.get_active_key(), self._channels[peer_url]
@@ -110,7 +115,7 @@ async def send_peer_request(
         method, body = "POST", b"".join(body_parts)
     try:
         async with stall_limit:
-            async with asyncio.timeout(head_timeout_seconds):
+            async with limit_wait(head_timeout_seconds):
                 response = await session.request(
                     method,
                     url,

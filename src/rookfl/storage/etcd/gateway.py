@@ -28,6 +28,7 @@ from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.records import MAX_TRANSACTION_SIZE
 from rookfl.system.notifications import wait_for_event
 from rookfl.system.tasks import run_to_completion
+from rookfl.system.timeouts import limit_wait
 from rookfl.tensors import compute_digest
 
 _ATTEMPT_COUNT = 6
@@ -217,7 +218,7 @@ class EtcdStore(MetadataStore):
         max_seconds = self._timeout_seconds / (2 if is_commit else 3)
         hedge_seconds = min(_HEDGE_FACTOR * self._mean_transaction_seconds, max_seconds)
         try:
-            async with asyncio.timeout(self._timeout_seconds):
+            async with limit_wait(self._timeout_seconds):
                 # A member silently drops a proposal that it forwarded to a dead Raft leader.
                 [(index, content), *_] = await call_hedged(
                     post_transaction,
@@ -347,7 +348,7 @@ class EtcdStore(MetadataStore):
         than the request does (journal/etcd-requests.md).
         """
         try:
-            async with asyncio.timeout(self._timeout_seconds):
+            async with limit_wait(self._timeout_seconds):
                 return await run_to_completion(self._send_request(index, method, body))
         except TimeoutError:
             raise UnavailableError(f"etcd gave no answer in {self._timeout_seconds} s") from None
