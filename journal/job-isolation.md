@@ -24,8 +24,8 @@ Resigning is right for a leader that reaches etcd but not its peers, and it had 
 | Classify each error as transport or application | A timeout on one job's large blob looks like a partition, and hedged calls mix both kinds. |
 | **Probe every live peer with a request that names no job** | Chosen. It costs one small request per peer and node timeout. |
 
-The leader resigns if a job's requests have failed for two node timeouts and the probes show that it
-lacks a majority of coordinators, every aggregator, or every holder of a shard. The probes are
+The leader loses a job if the probes show that it lacks a majority of coordinators, the job's aggregators,
+or every holder of a shard ([late-replies](late-replies.md)). The probes are
 existing requests for an impossible job ID, so 0.3.0 answers them. An aggregator first gives up only
 the failing job, in its heartbeat, and gives up all jobs only after its own probes fail.
 

@@ -20,4 +20,6 @@ With the fix, one term began without a fault or a handover. The gaps between pub
 
 **Cost.** On busy cores, a real failover takes up to one more node timeout, unless [the leader's port refuses connections](leader-queues-outdated-writes.md). On idle ones, eight successive pauses and kills of the leader took 2.0 to 2.9 s each.
 
+**Replaced.** That rule guessed from earlier heartbeats. The other coordinators now [ask the late one](../late-replies.md#leadership), so a real failover takes one node timeout again.
+
 **Tests.** `test_leader_with_slow_commits_keeps_its_term` and `test_pauses_and_partitions_do_not_delay_a_failover` in `tests/state_machine/test_regressions.py`.

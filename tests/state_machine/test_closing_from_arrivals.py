@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import statistics
 
 import pytest
 
@@ -42,12 +43,14 @@ def test_missed_quorum_with_silent_devices_costs_the_deadline():
 
 def test_round_waits_for_devices_that_cannot_reach_their_aggregator():
     async def check_fleet(fleet):
-        environment, host = fleet.environment, fleet.environment.get_hosts("aggregator")[0]
         fleet.get_finisher_count = lambda round_id: QUORUM + 1
         fleet.upload_timeout_seconds = 20
         job = await fleet.wait_until(lambda job: job.active_round and job.latest.version == 2)
         await asyncio.sleep(WORK_SECONDS / 2)
-        environment.blocked_links |= {(DEVICE, host.name), (host.name, DEVICE)}
+        # The quorum must depend on the unreachable aggregator.
+        finishers = fleet.assignments[job.active_round.round_id][: QUORUM + 1]
+        name = statistics.mode(item.update_url.partition("/")[0] for item in finishers)
+        fleet.environment.blocked_links |= {(DEVICE, name), (name, DEVICE)}
         ended = (await fleet.wait_for_rounds(3))[2]
 
         assert (ended.round_id, ended.phase) == (job.active_round.round_id, Phase.PUBLISHED)

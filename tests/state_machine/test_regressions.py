@@ -57,19 +57,19 @@ async def measure_failover_seconds(environment):
     return asyncio.get_running_loop().time() - started_at
 
 
-@pytest.mark.parametrize(("idle_seconds", "timeout_count"), [(0, 2), (35, 1)])
-def test_leader_with_slow_commits_keeps_its_term(idle_seconds, timeout_count):
+@pytest.mark.parametrize("idle_seconds", [0, 35])
+def test_leader_with_slow_commits_keeps_its_term(idle_seconds):
     async def check_cluster(environment):
         await run_slow_commits(environment)
         await asyncio.sleep(idle_seconds)
         seconds = await measure_failover_seconds(environment)
-        assert seconds < timeout_count * NODE_TIMEOUT_SECONDS + 1
+        assert seconds < NODE_TIMEOUT_SECONDS + 1
 
     run_scenario(check_cluster)
 
 
 @pytest.mark.parametrize("is_site_lost", [False, True])
-def test_late_heartbeats_delay_no_election_after_the_loss_of_a_site(is_site_lost, monkeypatch):
+def test_late_heartbeats_delay_no_election_once_the_leader_is_silent(is_site_lost, monkeypatch):
     monkeypatch.setattr(Node, "host", property(lambda node: node.name))
     site_names = "aggregator-1", "aggregator-2"
     for name in site_names:
@@ -82,7 +82,7 @@ def test_late_heartbeats_delay_no_election_after_the_loss_of_a_site(is_site_lost
         for name in site_names if is_site_lost else site_names[:1]:
             environment.hosts[name].process.pause()
         seconds = await measure_failover_seconds(environment)
-        assert (seconds < NODE_TIMEOUT_SECONDS + 1) == is_site_lost
+        assert seconds < NODE_TIMEOUT_SECONDS + 1
 
     run_scenario(check_cluster)
 

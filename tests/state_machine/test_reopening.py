@@ -97,7 +97,8 @@ def list_receipts(fleet, round_id):
 
 def test_round_closes_at_its_budget_without_a_committed_quorum():
     async def check_cluster(environment):
-        fleet, view, closed = await wait_for_close(environment)
+        # A shard whose members have all reported commits at once, which must end after the close.
+        fleet, view, closed = await wait_for_close(environment, get_work_seconds=lambda *_: 4)
 
         assert view.snapshot.get_progress(JOB_ID).update_count < CONFIG.quorum
         assert closed.closed_at - closed.opened_at < closed.budget.seconds + 0.2

@@ -39,7 +39,7 @@ def test_shard_leaves_an_aggregator_that_devices_cannot_reach():
     async def check_cluster(environment):
         assert await try_uploads(environment, await open_round(environment), "aggregator-2")
         view = environment.get_hosts("coordinator")[0].view
-        node = view.snapshot.nodes["aggregator-2"]
+        node = (await view.read()).nodes["aggregator-2"]
         assert view.snapshot.get_impairment(node) == "unreachable"
         await asyncio.sleep(70)
         assert view.snapshot.get_impairment(node) is None

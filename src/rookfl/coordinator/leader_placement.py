@@ -3,14 +3,12 @@
 import asyncio
 import contextlib
 import logging
-from functools import partial
 
-from rookfl.coordinator.election_delay import ElectionDelay
 from rookfl.core.placement import job_leaders
 from rookfl.core.placement.job_leaders import LedJob
 from rookfl.core.placement.leadership import find_better_leader
 from rookfl.core.rounds.nodes import Leader, get_node_name
-from rookfl.node.peers.transport import PeerTransport
+from rookfl.node.reachability import is_leader_partitioned
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
 from rookfl.storage.state.events import isolate_errors
@@ -25,11 +23,8 @@ _MOVES_PER_TRANSACTION = 100
 
 
 class LeaderPlacement:
-    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
+    def __init__(self, view: ClusterView) -> None:
         self._view = view
-        self._transport = transport
-        # By the name of a coordinator. Every coordinator keeps these, since it may be elected.
-        self._delays: dict[str, ElectionDelay] = {}
         # By instance: the local time until which it gets no job.
         self._excluded_until: dict[str, float] = {}
         # The jobs that may have a load. Most of a cluster's jobs can be inactive.
@@ -41,10 +36,6 @@ class LeaderPlacement:
         while True:
             await asyncio.sleep(view.poll_seconds)
             snapshot = view.snapshot
-            for node in snapshot.get_coordinators():
-                if node.name not in self._delays:
-                    get_instance = partial(_get_instance, node.name)
-                    self._delays[node.name] = ElectionDelay(view, self._transport, get_instance)
             if snapshot.leader.instance == view.node.instance and view.is_ready:
                 with isolate_errors("placing leaders"), contextlib.suppress(UnavailableError):
                     await self._move_jobs(snapshot)
@@ -72,25 +63,30 @@ class LeaderPlacement:
             await self._view.commit(expected, puts, (), delete_keys)
 
     def _list_jobs(self, snapshot: Snapshot) -> list[LedJob]:
-        now, jobs = self._view.clock.get_time(), []
-        for job_id in sorted(self._job_ids | snapshot.job_leaders.keys()):
+        now, jobs, nodes = self._view.clock.get_time(), [], snapshot.get_coordinators()
+        job_ids = self._job_ids | snapshot.job_leaders.keys()
+        if self._view.status.unreachable_instances:
+            job_ids |= {job_id for job_id, job in snapshot.jobs.items() if job.has_rounds}
+        for job_id in sorted(job_ids):
             job = snapshot.jobs.get(job_id)
-            load = job_leaders.estimate_load(job, now) if job else 0.0
+            load = job_leaders.estimate_load(job, now) if job and job.is_upgraded else 0.0
             if not load:
                 self._job_ids.discard(job_id)
-            if job and (load or job_id in snapshot.job_leaders):
+            if job is None:
+                continue
+            partitioned = {n.instance for n in nodes if is_leader_partitioned(snapshot, n, job_id)}
+            if load or partitioned or job_id in snapshot.job_leaders:
                 leader = snapshot.get_job_leader(job_id).instance or ""
-                jobs.append(LedJob(job_id, leader, load, job_leaders.is_movable(job, now)))
+                is_movable = job_leaders.is_movable(job, now)
+                jobs.append(LedJob(job_id, leader, load, is_movable, partitioned))
         return jobs
 
     def _has_failed(self, snapshot: Snapshot, instance: str) -> bool:
         """The election, and not this task, replaces the cluster's leader."""
         if instance == self._view.node.instance:
             return False
-        if node := snapshot.live_nodes.get(instance):
-            return snapshot.is_unfit_to_lead(node) or snapshot.heartbeats[node.name].has_resigned
-        delay = self._delays.get(name := get_node_name(instance))
-        return not (delay and delay.is_active() and _get_instance(name, snapshot) == instance)
+        node = snapshot.live_nodes.get(instance)
+        return node is None or snapshot.is_unfit_to_lead(node)
 
     def _list_candidates(self, snapshot: Snapshot) -> list[str]:
         now, healths = asyncio.get_running_loop().time(), snapshot.get_healths("coordinator")
@@ -109,7 +105,3 @@ class LeaderPlacement:
             and not self._has_failed(snapshot, instance)
         ]
         return job_leaders.select_candidates(instances, excluded, len(snapshot.get_coordinators()))
-
-
-def _get_instance(name: str, snapshot: Snapshot) -> str | None:
-    return snapshot.nodes[name].instance if name in snapshot.nodes else None

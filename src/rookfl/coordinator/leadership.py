@@ -1,4 +1,4 @@
-"""Moves the leadership off a slow coordinator, and etcd's leadership to the leader."""
+"""Measures this coordinator's commit time, and moves etcd's leadership to the leader."""
 
 import asyncio
 import contextlib
@@ -13,13 +13,12 @@ from pathlib import Path
 from msgspec import structs
 
 from rookfl.core.placement import leadership
-from rookfl.core.rounds.nodes import Leader, Node, get_node_name
+from rookfl.core.rounds.nodes import Node, get_node_name
 from rookfl.etcd_supervisor.admin import MembershipError
 from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.etcd_supervisor.process import get_election_timeout_ms
 from rookfl.node.health.probes import measure_round_trip_seconds
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state import records
 from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
@@ -28,9 +27,6 @@ _INTERVAL_SECONDS = 0.5
 # The lower quartile of these counts. The leader's own work delays many of its samples, and would
 # delay those of its successor too.
 _SAMPLE_COUNT = 11
-# A new leader stays at least this long, and twice as long each time that this node hands over.
-_MIN_TENURE_SECONDS = 5.0
-_MAX_TENURE_SECONDS = 600.0
 _ETCD_RETRY_SECONDS = 5.0
 # After a coordinator's failure, every job commits. A transfer would stall etcd a second time.
 _FAILOVER_SECONDS = 20.0
@@ -58,7 +54,6 @@ class LeadershipBalancer:
             await self._view.events.changed.wait()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._measure_commit_seconds(tasks))
-            tasks.create_task(self._hand_over_leadership())
             if self._member:
                 tasks.create_task(self._move_etcd_leadership(self._member))
                 tasks.create_task(self._resign_etcd_leadership(self._member))
@@ -109,34 +104,6 @@ class LeadershipBalancer:
                 )
             if health := view.status.health:
                 view.status.health = structs.replace(health, commit_seconds=commit_seconds)
-
-    async def _hand_over_leadership(self) -> None:
-        view, tenure_seconds = self._view, _MIN_TENURE_SECONDS
-        leader, elected_at = view.snapshot.leader, self._loop.time()
-        while True:
-            await asyncio.sleep(_INTERVAL_SECONDS)
-            snapshot, now = view.snapshot, self._loop.time()
-            if snapshot.leader != leader:
-                leader, elected_at = snapshot.leader, now
-            healths = snapshot.get_healths("coordinator")
-            own = healths.pop(view.node.instance, None)
-            if leader.instance != view.node.instance or not own:
-                continue
-            if now > elected_at + _MAX_TENURE_SECONDS:
-                tenure_seconds = _MIN_TENURE_SECONDS
-            successor = leadership.find_better_leader(own, healths)
-            if successor and now >= elected_at + tenure_seconds:
-                logger.warning(
-                    "handing the leadership to %s: this node is %s",
-                    get_node_name(successor),
-                    own.impairment or f"slow, with {own.commit_seconds:.3f} s per commit",
-                )
-                tenure_seconds = min(2 * tenure_seconds, _MAX_TENURE_SECONDS)
-                with contextlib.suppress(UnavailableError):
-                    await view.commit(
-                        snapshot.get_expected(records.LEADER_KEY),
-                        {records.LEADER_KEY: Leader(leader.term + 1, successor)},
-                    )
 
     async def _move_etcd_leadership(self, member: EtcdMember) -> None:
         """The leader's transactions then take one round trip between coordinators, and not two."""

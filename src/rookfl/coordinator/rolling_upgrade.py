@@ -4,17 +4,10 @@ This release opens no round of an earlier format, and upgrades no job before eve
 Training goes on meanwhile only under a leader of the earlier release.
 """
 
-import contextlib
-import logging
-
 from rookfl.core.config import FORMAT_VERSION
-from rookfl.core.rounds.nodes import Leader, Node
+from rookfl.core.rounds.nodes import Node
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import Snapshot
-from rookfl.storage.state.view import ClusterView
-
-logger = logging.getLogger(__name__)
 
 _MAX_LISTED_NODE_COUNT = 4
 
@@ -42,22 +35,6 @@ def find_unupgraded_coordinator(snapshot: Snapshot) -> Node | None:
         if not (_is_upgraded(snapshot, node.name) or snapshot.is_unfit_to_lead(node)):
             return node
     return None
-
-
-async def yield_leadership(view: ClusterView) -> None:
-    while True:
-        await view.events.changed.wait()
-        snapshot = view.snapshot
-        successor = find_unupgraded_coordinator(snapshot)
-        # A leader of the previous release gives no job to a coordinator that has resigned.
-        view.status.awaits_upgrade = successor is not None
-        if successor and snapshot.leader.instance == view.node.instance:
-            logger.info("handing the leadership to %s until it is upgraded", successor.name)
-            with contextlib.suppress(UnavailableError):
-                await view.commit(
-                    snapshot.get_expected(records.LEADER_KEY),
-                    {records.LEADER_KEY: Leader(snapshot.leader.term + 1, successor.instance)},
-                )
 
 
 def _is_upgraded(snapshot: Snapshot, name: str) -> bool:

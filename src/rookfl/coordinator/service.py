@@ -1,16 +1,14 @@
 """A coordinator's parts, independent of HTTP: election, operator commands and the blob service."""
 
 import asyncio
-import contextlib
-import logging
-import math
 from collections.abc import Mapping
 from functools import partial
 
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.retention_commands import RetentionCommands
-from rookfl.coordinator.election_delay import ElectionDelay
+from rookfl.coordinator.election import Election
 from rookfl.coordinator.evaluations.commands import EvaluationCommands
+from rookfl.coordinator.late_heartbeats import poll_late_coordinators
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.coordinator.leader.maintenance import JobMaintenance
@@ -21,28 +19,18 @@ from rookfl.coordinator.releases.release_key import ReleaseKey
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.coordinator.replication.recovery import BlobRecovery
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.coordinator.rolling_upgrade import yield_leadership
 from rookfl.core.records.identifiers import BlobId
-from rookfl.core.rounds.nodes import Leader
 from rookfl.node.config import PLUGIN_TIMEOUT_SECONDS
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.node.peers import PeerRequest
+from rookfl.node.peers.control import ConfirmLiveness
 from rookfl.node.peers.downloads import GetBlob, GetModelPart
 from rookfl.node.peers.lifecycle import AwaitCatchUp, PutBlob, RenewBlob
 from rookfl.node.peers.tasks import RelayCheckpoint, StoreVersion
 from rookfl.node.peers.transport import PeerTransport
-from rookfl.node.reachability import monitor_resignation
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.state import records
-from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
-
-logger = logging.getLogger(__name__)
-
-# In multiples of node_timeout_seconds.
-_ELECTION_PAUSE_FACTOR = 1
-_COMPILING_DELAY_FACTOR = 1
 
 
 class Coordinator:
@@ -77,8 +65,8 @@ class Coordinator:
             self._deriver,
             plugin_timeout_seconds,
         )
-        self._terms = JobTerms(view, transport, self.replicator.count_coordinators, create_driver)
-        self._placement = LeaderPlacement(view, transport)
+        self._terms = JobTerms(view, transport, create_driver)
+        self._placement = LeaderPlacement(view)
         self._recovery = BlobRecovery(view, store, self.replicator)
         self.check_history = self._recovery.check_history
 
@@ -87,13 +75,10 @@ class Coordinator:
             task_group.create_task(self._recovery.run())
             task_group.create_task(self.releases.signer.run())
             task_group.create_task(JobMaintenance(self.view, self.replicator).run())
-            task_group.create_task(self._run_elections())
+            task_group.create_task(Election(self.view).run())
             task_group.create_task(self._terms.run())
             task_group.create_task(self._placement.run())
-            task_group.create_task(yield_leadership(self.view))
-            task_group.create_task(
-                monitor_resignation(self.view, self._transport, self.replicator.count_coordinators)
-            )
+            task_group.create_task(poll_late_coordinators(self.view, self._transport))
             await self.view.run()
 
     async def handle_peer_request(self, request: PeerRequest) -> bytes:
@@ -118,6 +103,9 @@ class Coordinator:
                 if node is None or node.role != "aggregator":
                     raise UnavailableError(f"{request.instance} is not a live aggregator")
                 return await self._transport.call(node.peer_url, request)
+            case ConfirmLiveness():
+                is_writing = self.view.is_connected and self.view.is_member
+                return self.view.node.instance.encode() if is_writing else b""
             case AwaitCatchUp():
                 return (await self._recovery.find_lagging_job() or "").encode()
         message = f"a coordinator does not serve {type(request).__name__}"
@@ -126,42 +114,3 @@ class Coordinator:
     async def _read_blob(self, blob_id: BlobId) -> bytes:
         content = await self._deriver.find_model(blob_id)
         return content or await self.replicator.read_local_blob(blob_id) or b""
-
-    async def _run_elections(self) -> None:
-        view, get_time = self.view, asyncio.get_running_loop().time
-        due_since, delay = math.inf, ElectionDelay(view, self._transport)
-        while True:
-            await view.events.changed.wait()
-            with contextlib.suppress(UnavailableError):
-                snapshot = view.snapshot
-                leader_node = snapshot.live_nodes.get(snapshot.leader.instance or "")
-                is_due = leader_node is None or (
-                    snapshot.is_unfit_to_lead(leader_node) and not view.status.lacks_key_holders
-                )
-                due_since = min(due_since, get_time()) if is_due and view.is_ready else math.inf
-                # A coordinator that can publish at once gets the first chance.
-                delay_factor = _COMPILING_DELAY_FACTOR if view.status.is_compiling else 0
-                if (
-                    get_time() >= due_since + delay_factor * view.timeout_seconds
-                    and leader_node != view.node
-                    and not delay.is_active()
-                ):
-                    await view.commit(
-                        snapshot.get_expected(records.LEADER_KEY),
-                        {records.LEADER_KEY: Leader(snapshot.leader.term + 1, view.node.instance)},
-                    )
-                elif self._terms.is_partitioned():
-                    await self._resign(snapshot)
-
-    async def _resign(self, snapshot: Snapshot) -> None:
-        """This node reaches etcd but not its peers. Another coordinator may reach both."""
-        view = self.view
-        # The cluster's leader learns of this from the heartbeat, and moves this node's jobs.
-        view.status.record_resignation(asyncio.get_running_loop().time())
-        if snapshot.leader.instance == view.node.instance:
-            logger.info("resigning from term %d", snapshot.leader.term)
-            await view.commit(
-                snapshot.get_expected(records.LEADER_KEY),
-                {records.LEADER_KEY: Leader(snapshot.leader.term + 1)},
-            )
-            await asyncio.sleep(_ELECTION_PAUSE_FACTOR * view.timeout_seconds)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Callable
 
 from rookfl.core.records.identifiers import BlobId
@@ -15,6 +14,8 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
+# In multiples of node_timeout_seconds: for how long a live peer must fail every probe.
+_EVIDENCE_FACTOR = 2
 # No job has this ID, and every release answers these requests without an error.
 _PROBES: dict[str, PeerRequest] = {
     "coordinator": GetBlob(BlobId("_probe", 0, "0")),
@@ -29,7 +30,7 @@ async def send_probe(transport: PeerTransport, node: Node) -> None:
 
 async def find_unreachable_peers(view: ClusterView, transport: PeerTransport) -> set[str]:
     """Return the instances that send heartbeats, but do not answer this node in time."""
-    nodes = [n for n in view.snapshot.live_nodes.values() if n != view.node and n.role in _PROBES]
+    nodes = _list_peers(view)
     unreachable = {node.instance for node in nodes}
 
     async def probe_node(node: Node) -> None:
@@ -42,32 +43,60 @@ async def find_unreachable_peers(view: ClusterView, transport: PeerTransport) ->
     return unreachable
 
 
-async def monitor_resignation(
-    view: ClusterView, transport: PeerTransport, count_coordinators: Callable[[], int]
+async def report_unreachable_peers(
+    view: ClusterView, transport: PeerTransport, has_failing_job: Callable[[], bool]
 ) -> None:
-    """Renew `resigned_at` while this coordinator's partition lasts, and clear it afterward."""
-    while True:
+    """Keep a coordinator's `unreachable_instances` current. Only a failing job starts probes.
+
+    A peer that is merely late is not listed: a probe has the transport's whole timeout.
+    """
+    unreachable, get_time = view.status.unreachable_instances, asyncio.get_running_loop().time
+
+    async def probe_until_reply(node: Node) -> None:
+        evidence_time = get_time() + _EVIDENCE_FACTOR * view.timeout_seconds
+        try:
+            while node.instance in view.snapshot.live_nodes:
+                with contextlib.suppress(UnavailableError):
+                    await send_probe(transport, node)
+                    break
+                if get_time() >= evidence_time:
+                    unreachable.add(node.instance)
+                await asyncio.sleep(view.poll_seconds)
+        finally:
+            unreachable.discard(node.instance)
         await asyncio.sleep(view.timeout_seconds)
-        if (resigned_at := view.status.resigned_at) == -math.inf:
-            continue
-        unreachable = await find_unreachable_peers(view, transport)
-        if is_leader_partitioned(view.snapshot, unreachable, count_coordinators()):
-            view.status.record_resignation(asyncio.get_running_loop().time())
-        elif not unreachable and view.status.resigned_at == resigned_at:
-            view.status.resigned_at = -math.inf
+
+    probes: dict[Node, asyncio.Task[None]] = {}
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            await asyncio.sleep(view.poll_seconds)
+            probes = {node: task for node, task in probes.items() if not task.done()}
+            if not view.is_connected:
+                # Without etcd, it is unknown which peers are live.
+                for task in probes.values():
+                    task.cancel()
+            elif has_failing_job():
+                for node in _list_peers(view):
+                    probes[node] = probes.get(node) or tasks.create_task(probe_until_reply(node))
 
 
-def is_leader_partitioned(
-    snapshot: Snapshot, unreachable: set[str], coordinator_count: int
-) -> bool:
-    """Return whether the leader cannot reach live nodes that a round needs."""
-    live_nodes = snapshot.live_nodes
-    coordinators = {key for key, node in live_nodes.items() if node.role == "coordinator"}
+def is_leader_partitioned(snapshot: Snapshot, node: Node, job_id: str | None = None) -> bool:
+    """Return whether coordinator `node` cannot reach live nodes that the job's rounds need.
+
+    Without `job_id`, return whether that holds for every job.
+    """
+    heartbeat, live_nodes = snapshot.heartbeats.get(node.name), snapshot.live_nodes
+    if not (heartbeat and (unreachable := set(heartbeat.unreachable_instances))):
+        return False
+    names = {item.name for item in snapshot.get_coordinators()}
+    coordinator_count = len(names.union(heartbeat.coordinator_names or ()))
+    coordinators = {key for key, item in live_nodes.items() if item.role == "coordinator"}
     if len(coordinators - unreachable) <= coordinator_count // 2 < len(coordinators):
         return True
     groups = [set(snapshot.live_aggregators)]
-    for heads in snapshot.shard_heads.values():
-        groups += [live_nodes.keys() & head.holders for head in heads]
+    if job_id is not None:
+        groups.append(set(snapshot.get_active_aggregators(job_id)))
+        groups += [live_nodes.keys() & h.holders for h in snapshot.shard_heads.get(job_id, ())]
     return _has_unreachable_group(groups, unreachable)
 
 
@@ -77,6 +106,10 @@ def is_aggregator_partitioned(snapshot: Snapshot, unreachable: set[str], domain:
     coordinators = {node.instance for node in nodes if node.role == "coordinator"}
     replicas = {key for key, n in snapshot.live_aggregators.items() if n.failure_domain != domain}
     return _has_unreachable_group([coordinators, replicas], unreachable)
+
+
+def _list_peers(view: ClusterView) -> list[Node]:
+    return [n for n in view.snapshot.live_nodes.values() if n != view.node and n.role in _PROBES]
 
 
 def _has_unreachable_group(groups: list[set[str]], unreachable: set[str]) -> bool:

@@ -12,6 +12,7 @@ from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.snapshot import Snapshot
 
 PEER = Node("peer", "peer:1", "coordinator", "domain", "http://peer", "http://peer")
+AGGREGATOR = Node("a", "a:1", "aggregator", "domain", "http://a", "http://a")
 HEALTH = NodeHealth(commit_seconds=0.002)
 
 
@@ -32,18 +33,17 @@ async def update_status(status, ready_count, snapshot):
 
 
 @pytest.mark.parametrize(
-    ("peer_health", "resignation_age_seconds", "is_impairment_expected"),
+    ("peer_health", "is_peer_partitioned", "is_impairment_expected"),
     [
-        (None, None, True),
-        (HEALTH, None, True),
-        (NodeHealth(commit_seconds=0.3), None, False),
-        (NodeHealth(LOSSY, commit_seconds=0.002), None, False),
-        (HEALTH, 0, False),
-        (HEALTH, 601, True),
+        (None, False, True),
+        (HEALTH, False, True),
+        (NodeHealth(commit_seconds=0.3), False, False),
+        (NodeHealth(LOSSY, commit_seconds=0.002), False, False),
+        (HEALTH, True, False),
     ],
 )
 async def test_peer_with_all_holders_counts_only_if_it_can_lead(
-    monkeypatch, peer_health, resignation_age_seconds, is_impairment_expected
+    monkeypatch, peer_health, is_peer_partitioned, is_impairment_expected
 ):
     monkeypatch.setattr(isolation, "_POLL_SECONDS", 0.01)
     monkeypatch.setattr(isolation, "_EVIDENCE_SECONDS", 0.5)
@@ -59,10 +59,12 @@ async def test_peer_with_all_holders_counts_only_if_it_can_lead(
     )
     monkeypatch.setattr(isolation, "asyncio", fake_asyncio)
     status, peer_status = LocalStatus(health=HEALTH), LocalStatus(health=peer_health)
-    if resignation_age_seconds is not None:
-        peer_status.record_resignation(clock.now - resignation_age_seconds)
+    if is_peer_partitioned:
+        peer_status.unreachable_instances.add(AGGREGATOR.instance)
+    heartbeats = {PEER.name: peer_status.create_heartbeat(PEER.instance, 0.0, True)}
+    live_nodes = {node.instance: node for node in (PEER, AGGREGATOR)}
 
-    await update_status(peer_status, 4, Snapshot())
+    await update_status(peer_status, 4, Snapshot(heartbeats=heartbeats, live_nodes=live_nodes))
     heartbeats = {PEER.name: peer_status.create_heartbeat(PEER.instance, 0.0, True)}
     snapshot = Snapshot(heartbeats=heartbeats, live_nodes={PEER.instance: PEER})
     await update_status(status, 3, snapshot)

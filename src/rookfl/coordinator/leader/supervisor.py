@@ -28,8 +28,6 @@ class JobSupervisor:
     """No error leaves `run`, so the failure of one job reaches no other."""
 
     def __init__(self, view: ClusterView, driver: JobDriver, job_id: str) -> None:
-        # Whether the job is blocked because its requests to peers fail.
-        self.has_failing_requests = False
         self._view = view
         self._driver = driver
         self._job_id = job_id
@@ -66,7 +64,7 @@ class JobSupervisor:
     async def _run_step(self, snapshot: Snapshot, job: Job) -> None:
         self._view.check_connection()
         await self._driver.run_step(snapshot, job)
-        self._failing_since, self._defect_since, self.has_failing_requests = None, None, False
+        self._failing_since = self._defect_since = None
         if self._has_changed(job):
             return
         reason = blocking.find_persistent_reason(
@@ -95,7 +93,7 @@ class JobSupervisor:
         is_new_defect = not is_expected and self._defect_since is None
         self._defect_since = None if is_expected else self._defect_since or started_at
         if is_unavailable and not view.is_connected:
-            self._failing_since, self.has_failing_requests = None, False
+            self._failing_since = None
             await wait_for_event(view.events.changed, view.timeout_seconds)
             return
         reason = _describe_error(job, error)
@@ -104,14 +102,13 @@ class JobSupervisor:
             level = logging.WARNING if is_expected else logging.ERROR
             logger.log(level, "job %s: %s", job.job_id, reason, exc_info=not is_expected)
         failing_seconds = self._loop.time() - self._failing_since
-        timeout_count = failing_seconds / view.timeout_seconds
-        self.has_failing_requests = is_unavailable and timeout_count > _MAX_FAILURE_FACTOR
+        is_persistent = failing_seconds > _MAX_FAILURE_FACTOR * view.timeout_seconds
         defect_seconds = self._loop.time() - self._defect_since if self._defect_since else 0.0
         with isolate_errors(f"blocking job {job.job_id}"), contextlib.suppress(UnavailableError):
             if job.active_round and defect_seconds > _ABANDON_TIMEOUT_FACTOR * view.timeout_seconds:
                 # The round's own data or settings may cause the error.
                 await self._driver.writer.fail_round(snapshot, job, job.active_round, reason)
-            elif self.has_failing_requests or not is_unavailable:
+            elif is_persistent or not is_unavailable:
                 await self._store_reason(snapshot, job, reason)
         if not self._has_changed(job):
             self._woken.clear()

@@ -1,4 +1,4 @@
-"""A driver for each job that this coordinator leads, and the decision to resign."""
+"""A driver for each job that this coordinator leads."""
 
 import asyncio
 from collections.abc import Callable
@@ -11,7 +11,7 @@ from rookfl.coordinator.leader.supervisor import JobSupervisor
 from rookfl.coordinator.rolling_upgrade import find_unupgraded_coordinator
 from rookfl.core.rounds.nodes import Leader
 from rookfl.node.peers.transport import PeerTransport
-from rookfl.node.reachability import find_unreachable_peers, is_leader_partitioned
+from rookfl.node.reachability import report_unreachable_peers
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -29,17 +29,14 @@ class JobTerms:
         self,
         view: ClusterView,
         transport: PeerTransport,
-        count_coordinators: Callable[[], int],
         create_driver: Callable[[asyncio.TaskGroup, str], JobDriver],
     ) -> None:
         self._view = view
         self._transport = transport
-        self._count_coordinators = count_coordinators
         self._create_driver = create_driver
         self._task_group = asyncio.TaskGroup()
         self._terms: dict[str, _Term] = {}
         self._steering = PaceSteering(view, transport, lambda job_id: self._terms[job_id].driver)
-        self._unreachable: set[str] = set()
         self._membership: object = None
 
     async def run(self) -> None:
@@ -49,29 +46,12 @@ class JobTerms:
             tasks.create_task(FleetCollector(view, self._transport).run())
             view.events.listeners.append(self._observe_snapshot)
             try:
-                await self._probe_peers()
+                await report_unreachable_peers(view, self._transport, self._has_failing_job)
             finally:
                 view.events.listeners.remove(self._observe_snapshot)
 
-    def is_partitioned(self) -> bool:
-        """A failing job alone is no reason to resign: it would fail under every leader."""
-        return (
-            bool(self._unreachable)
-            and is_leader_partitioned(
-                self._view.snapshot, self._unreachable, self._count_coordinators()
-            )
-            and any(term.supervisor.has_failing_requests for term in self._terms.values())
-        )
-
-    async def _probe_peers(self) -> None:
-        view = self._view
-        while True:
-            if any(term.supervisor.is_failing for term in self._terms.values()):
-                self._unreachable = await find_unreachable_peers(view, self._transport)
-            else:
-                self._unreachable = set()
-            is_healthy = not self._unreachable
-            await asyncio.sleep(view.timeout_seconds if is_healthy else view.poll_seconds)
+    def _has_failing_job(self) -> bool:
+        return any(term.supervisor.is_failing for term in self._terms.values())
 
     def _observe_snapshot(self, snapshot: Snapshot) -> None:
         nodes = snapshot.live_nodes, snapshot.get_ready_nodes(), snapshot.format_version

@@ -24,6 +24,8 @@ class LedJob(NamedTuple):
     leader: str
     load: float
     is_movable: bool
+    # The coordinators that do not reach the nodes that this job needs.
+    partitioned: Collection[str] = ()
 
 
 def estimate_load(job: Job, now: float) -> float:
@@ -72,8 +74,11 @@ def plan_moves(
     largest = next((job for job in jobs if job.leader == cluster_leader), None)
     moves = {}
     for job in sorted(jobs, key=lambda job: job.leader not in failed):
-        if job is not largest and (job.is_movable or job.leader in failed):
-            target = _choose_leader(job, loads) if job.load else cluster_leader
+        options = {key: load for key, load in loads.items() if key not in job.partitioned}
+        must_move = job.leader in failed or bool(options and job.leader in job.partitioned)
+        if must_move or (options and job.is_movable and job is not largest):
+            should_return = not job.load and cluster_leader in options
+            target = cluster_leader if should_return else _choose_leader(job, options or loads)
             if target != job.leader:
                 moves[job.job_id] = target
                 loads[target] += job.load
@@ -85,5 +90,6 @@ def plan_moves(
 def _choose_leader(job: LedJob, loads: Mapping[str, float]) -> str:
     """A move between candidates must lower the higher load, so no job returns."""
     target = min(loads, key=loads.__getitem__)
-    is_gain = job.leader not in loads or loads[job.leader] - loads[target] > 1.5 * job.load
-    return target if is_gain else job.leader
+    if job.leader not in loads:
+        return target
+    return target if 0 < 1.5 * job.load < loads[job.leader] - loads[target] else job.leader

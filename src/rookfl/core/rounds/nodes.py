@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from functools import lru_cache
 from urllib.parse import urlsplit
 
 from msgspec import Struct
@@ -30,8 +31,13 @@ class Node(Struct, frozen=True):
     @property
     def host(self) -> str:
         """The nodes of one host share its link."""
-        host = urlsplit(self.peer_url).hostname or ""
-        return "localhost" if host.startswith("127.") or host == "::1" else host
+        return _parse_host(self.peer_url)
+
+
+@lru_cache(maxsize=4096)
+def _parse_host(url: str) -> str:
+    host = urlsplit(url).hostname or ""
+    return "localhost" if host.startswith("127.") or host == "::1" else host
 
 
 class ReturnTimes(Struct, frozen=True, array_like=True):
@@ -95,7 +101,10 @@ class Heartbeat(Struct, frozen=True, omit_defaults=True):
     membership: Membership | None = None
     # Of a coordinator. See `LocalStatus`.
     is_compiling: bool = False
+    # Only a leader of format 6 reads it.
     has_resigned: bool = False
+    # The live peers that do not answer this coordinator.
+    unreachable_instances: list[str] = []
     lacks_blobs: bool = False
     # An aggregator's `[artifact_store]`, and its last failure unless a probe has succeeded since.
     artifact_store_url: str | None = None

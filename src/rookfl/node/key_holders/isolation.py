@@ -8,6 +8,7 @@ from rookfl.core.placement.leadership import is_better_leader
 from rookfl.core.records.health import NodeHealth
 from rookfl.core.rounds.nodes import Heartbeat
 from rookfl.node.key_holders.monitor import KeyHolderMonitor
+from rookfl.node.reachability import is_leader_partitioned
 from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
@@ -15,8 +16,6 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS = 0.5
 # Nodes notice a holder's own failure or recovery within this time of each other.
 _EVIDENCE_SECONDS = 10.0
-# For this time after a resignation, a coordinator does not report that it reaches the holders.
-_RESIGNATION_BACKOFF_SECONDS = 600.0
 
 
 async def report_isolation(view: ClusterView, monitor: KeyHolderMonitor) -> None:
@@ -29,9 +28,10 @@ async def report_isolation(view: ClusterView, monitor: KeyHolderMonitor) -> None
             await asyncio.sleep(_POLL_SECONDS)
             holders, snapshot = monitor.list_statuses(), view.snapshot
             ready_count = sum(item.is_ready for item in holders)
-            has_resigned = get_time() < status.resigned_at + _RESIGNATION_BACKOFF_SECONDS
-            status.reaches_key_holders = ready_count >= HOLDER_QUORUM and not has_resigned
-            status.reaches_all_key_holders = ready_count == HOLDER_COUNT and not has_resigned
+            # A partitioned coordinator cannot lead, so it must not count against the others.
+            can_serve = not is_leader_partitioned(snapshot, view.node)
+            status.reaches_key_holders = ready_count >= HOLDER_QUORUM and can_serve
+            status.reaches_all_key_holders = ready_count == HOLDER_COUNT and can_serve
             nodes = snapshot.get_ready_nodes(view.node.role).values()
             peers = [snapshot.heartbeats[node.name] for node in nodes]
             if ready_count >= HOLDER_QUORUM:

@@ -3,6 +3,10 @@
 from rookfl.node.peers import PeerRequest, PollRequest
 
 
+class ConfirmLiveness(PollRequest, frozen=True):
+    """To a coordinator. The reply is its instance, or empty if it cannot write heartbeats."""
+
+
 class GetActivity(PollRequest, frozen=True):
     """To any node. The reply has the monitoring records that changed after `sequence`."""
 

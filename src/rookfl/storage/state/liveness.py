@@ -6,6 +6,11 @@ from dataclasses import dataclass
 
 from rookfl.core.rounds.nodes import Heartbeat
 
+# In multiples of the timeout: the silence after which a heartbeat is late, and the most that the
+# node's replies can excuse.
+_LATE_FACTOR = 0.25
+_MAX_EXCUSED_FACTOR = 4
+
 
 class ClusterClock:
     """Seconds for which the cluster has run, independent of every wall clock.
@@ -51,10 +56,16 @@ class _Observation:
     heartbeat: Heartbeat
     has_changed: bool
     silent_seconds: float = 0.0
+    # `silent_seconds` at the node's last reply.
+    excused_seconds: float = 0.0
+
+    @property
+    def unexcused_seconds(self) -> float:
+        return self.silent_seconds - self.excused_seconds
 
 
 class FailureDetector:
-    """A node is live if its heartbeat changed within `timeout_seconds` of observation.
+    """A node is live if its heartbeat changed, or it replied, within `timeout_seconds`.
 
     Time in which this node could not read does not count. Otherwise the first node to recover
     from an etcd outage or a pause would declare all others dead.
@@ -80,6 +91,22 @@ class FailureDetector:
             else:
                 self._observations[name] = _Observation(heartbeat, has_changed=not is_first_read)
 
+    def list_late_names(self) -> list[str]:
+        """Return the live nodes that `observe_reply` should be called for."""
+        late_seconds = _LATE_FACTOR * self._timeout_seconds
+        return [
+            name
+            for name, item in self._observations.items()
+            if item.has_changed and late_seconds <= item.unexcused_seconds < self._timeout_seconds
+        ]
+
+    def observe_reply(self, name: str, *, is_alive: bool) -> None:
+        """Extend the timeout of a live node, or end its extension. No reply revives a dead one."""
+        item = self._observations.get(name)
+        if item and item.unexcused_seconds < self._timeout_seconds:
+            max_seconds = _MAX_EXCUSED_FACTOR * self._timeout_seconds if is_alive else 0.0
+            item.excused_seconds = min(item.silent_seconds, max_seconds)
+
     def adopt_verdict(self, dead_names: Collection[str]) -> None:
         """Replace the observations by those of a node that reads heartbeats more often."""
         for name, observation in self._observations.items():
@@ -91,7 +118,7 @@ class FailureDetector:
         return {
             observation.heartbeat.instance
             for observation in self._observations.values()
-            if observation.has_changed and observation.silent_seconds < timeout_seconds
+            if observation.has_changed and observation.unexcused_seconds < timeout_seconds
         }
 
     def has_classified_all(self) -> bool:

@@ -1,6 +1,5 @@
 """What a node reports about itself in its heartbeats."""
 
-import math
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
@@ -38,8 +37,7 @@ class LocalStatus:
     reaches_key_holders: bool = False
     reaches_all_key_holders: bool = False
     lacks_key_holders: bool = False
-    # The event loop's time at which this coordinator last gave up a term without a successor.
-    resigned_at: float = -math.inf
+    unreachable_instances: set[str] = field(default_factory=set)
     # True while a coordinator of the previous release can lead, which this one then must not.
     awaits_upgrade: bool = False
     is_unreachable: bool = False
@@ -56,9 +54,6 @@ class LocalStatus:
     coordinator_urls: Mapping[str, str] = field(default_factory=dict)
     health: NodeHealth | None = None
     _candidate_offset: int = 0
-
-    def record_resignation(self, now: float) -> None:
-        self.resigned_at, self.reaches_all_key_holders = now, False
 
     def create_heartbeat(self, instance: str, cluster_time: float, is_ready: bool) -> Heartbeat:
         """Successive heartbeats list successive parts of a long `jobs_with_candidates`."""
@@ -94,5 +89,6 @@ class LocalStatus:
             return_times=self.return_times,
             is_compiling=self.is_compiling,
             lacks_blobs=self.lacks_blobs,
-            has_resigned=self.resigned_at > -math.inf or self.awaits_upgrade,
+            has_resigned=self.awaits_upgrade,
+            unreachable_instances=sorted(self.unreachable_instances),
         )

@@ -73,6 +73,7 @@ class ClusterView:
         # Few nodes are coordinators, and their failure delays every job.
         self._heartbeat_seconds = self.poll_seconds * (1 if node.role == "coordinator" else 2)
         self._heartbeats = HeartbeatReader(node, self._heartbeat_seconds, timeout_seconds)
+        self.detector = self._heartbeats.detector
         self._last_heartbeat: Heartbeat | None = None
         self._heartbeat_at = -math.inf
         self._replica = StateReplica(store, self.poll_seconds)
@@ -107,7 +108,7 @@ class ClusterView:
     @property
     def has_classified_nodes(self) -> bool:
         """Whether a node that is not in `snapshot.live_nodes` is known to be down."""
-        return self._heartbeats.detector.has_classified_all()
+        return self.detector.has_classified_all()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -335,7 +336,7 @@ class ClusterView:
         previous = self.snapshot
         for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
             logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
-        live_nodes = select_live_nodes(self._heartbeats.detector, snapshot.nodes.values(), previous)
+        live_nodes = select_live_nodes(self.detector, snapshot.nodes.values(), previous)
         self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
         self.events.publish_snapshot(previous, self.snapshot, is_foreign)
 

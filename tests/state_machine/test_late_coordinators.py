@@ -1,0 +1,133 @@
+"""A late reply costs no leadership, and a partition costs only the jobs that it affects."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from rookfl.coordinator.leader import derivation
+from rookfl.coordinator.leader.derivation import VersionDeriver
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.rounds.nodes import get_node_name
+from rookfl.protocol.errors import UnavailableError
+from tests.state_machine.environment import NODE_TIMEOUT_SECONDS, Connection
+from tests.state_machine.portfolio import run_portfolio
+from tests.state_machine.scenarios import get_leader_host, run_scenario
+from tests.state_machine.test_job_leaders import (
+    JOB_COUNT,
+    VERSION_SECONDS,
+    wait_for_spread,
+    wait_for_versions,
+)
+
+
+def delay_transactions(view, delay_seconds):
+    run_transaction = Connection.run_transaction
+
+    async def run_late(connection, transaction):
+        await asyncio.sleep(delay_seconds if connection is view.store else 0)
+        return await run_transaction(connection, transaction)
+
+    return mock.patch.object(Connection, "run_transaction", run_late)
+
+
+def get_leaders(portfolio):
+    snapshot = portfolio.get_snapshot()
+    return snapshot.leader, snapshot.job_leaders
+
+
+@pytest.mark.parametrize("is_cluster_leader", [False, True])
+def test_coordinator_that_answers_keeps_its_leaderships_without_heartbeats(is_cluster_leader):
+    async def check_cluster(portfolio):
+        _, host = await wait_for_spread(portfolio)
+        host = get_leader_host(portfolio) if is_cluster_leader else host
+        leaders = get_leaders(portfolio)
+        with delay_transactions(host.view, 1.5 * NODE_TIMEOUT_SECONDS):
+            await asyncio.sleep(10 * NODE_TIMEOUT_SECONDS)
+        await wait_for_versions(portfolio, 1, 3 * VERSION_SECONDS)
+        assert get_leaders(portfolio) == leaders
+
+    run_portfolio(JOB_COUNT, check_cluster)
+
+
+def test_replies_do_not_keep_a_leader_that_never_writes_again():
+    async def check_cluster(environment):
+        leader = get_leader_host(environment)
+        with delay_transactions(leader.view, 600):
+            await asyncio.sleep(5 * NODE_TIMEOUT_SECONDS + 1)
+        assert get_leader_host(environment) is not leader
+
+    run_scenario(check_cluster)
+
+
+def test_late_peer_of_a_bare_majority_moves_no_job():
+    async def check_cluster(portfolio):
+        await wait_for_spread(portfolio)
+        portfolio.lose_busiest_region()
+        await wait_for_versions(portfolio, 2, 2 * VERSION_SECONDS + 15)
+        await wait_for_versions(portfolio, 1, 2 * VERSION_SECONDS)
+        leaders = get_leaders(portfolio)
+        hosts = [host for host in portfolio.get_hosts("coordinator") if not host.process.is_killed]
+        late = next(host for host in hosts if host is not get_leader_host(portfolio)).service
+        handle_request = late.handle_peer_request
+
+        async def reply_late(request):
+            await asyncio.sleep(1.5 * NODE_TIMEOUT_SECONDS)
+            return await handle_request(request)
+
+        with (
+            mock.patch.object(late, "handle_peer_request", reply_late),
+            mock.patch.object(
+                late.replicator, "write_local_blob", side_effect=UnavailableError("")
+            ),
+        ):
+            await asyncio.sleep(5 * VERSION_SECONDS)
+            assert all(job.blocked_reason for job in portfolio.get_snapshot().jobs.values())
+        assert get_leaders(portfolio) == leaders
+
+    run_portfolio(JOB_COUNT, check_cluster)
+
+
+def test_followers_confirm_a_derivation_that_outlasts_the_request_timeout(monkeypatch):
+    monkeypatch.setattr(derivation, "_MIN_PARALLEL_MODEL_SIZE", 0)
+    derive, put_blob = VersionDeriver._run_derivation, BlobReplicator._put_blob
+
+    async def derive_slowly(deriver, job, *arguments):
+        view = deriver._view
+        if not view.snapshot.get_job_assignment(job.job_id).is_led_by(view.node):
+            await asyncio.sleep(5 * NODE_TIMEOUT_SECONDS)
+        return await derive(deriver, job, *arguments)
+
+    async def put_slowly(replicator, name, blob_id, content):
+        if name != replicator._view.node.name:
+            await asyncio.sleep(600)
+        return await put_blob(replicator, name, blob_id, content)
+
+    async def check_cluster(portfolio):
+        monkeypatch.setattr(VersionDeriver, "_run_derivation", derive_slowly)
+        monkeypatch.setattr(BlobReplicator, "_put_blob", put_slowly)
+        portfolio.publication_times["job-00"].clear()
+        await wait_for_versions(portfolio, 2, 2 * (VERSION_SECONDS + 10 * NODE_TIMEOUT_SECONDS))
+
+    run_portfolio(1, check_cluster)
+
+
+@pytest.mark.parametrize("job_count", [1, JOB_COUNT])
+def test_job_leaves_a_leader_that_reaches_only_other_aggregators(job_count):
+    async def check_cluster(portfolio):
+        job_id = "job-00"
+        if job_count > 1:
+            job_id, _ = await wait_for_spread(portfolio)
+        # The leader fails in the selection, where it has no shard whose holders it could miss.
+        while (job := portfolio.get_snapshot().jobs[job_id]).active_round or not job.latest.version:
+            await portfolio.get_hosts("coordinator")[0].view.events.changed.wait()
+        snapshot = portfolio.get_snapshot()
+        name = get_node_name(snapshot.get_job_leader(job_id).instance)
+        names = job.aggregator_names
+        assert 0 < len(names) < len(portfolio.get_hosts("aggregator"))
+        portfolio.blocked_links |= {(name, other) for other in names}
+        await wait_for_versions(portfolio, 2, 2 * VERSION_SECONDS + 15 * NODE_TIMEOUT_SECONDS)
+        assert get_node_name(portfolio.get_snapshot().get_job_leader(job_id).instance) != name
+        assert portfolio.get_snapshot().leader == snapshot.leader
+
+    run_portfolio(job_count, check_cluster)
