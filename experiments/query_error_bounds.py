@@ -35,7 +35,7 @@ def measure_coverage(query, invited_count, shares, slow_rate, generator):
         counts = generator.multinomial(invited_count, [*rates, 1 - sum(rates)])[:2]
         weights = np.repeat([slow_rate, 1.0], counts)
         total = generator.binomial(counts, shares) @ [slow_rate, 1.0]
-        values = np.array([total, 0])
+        values = np.array([total, weights.sum() - total])
         if query.kind == "mean":
             values = np.array([weights.sum(), 2 * total - weights.sum()]) / math.sqrt(2)
         noised = RoundSum(values + generator.normal(0, deviation, 2), deviation, weights.tolist())

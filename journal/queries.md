@@ -99,6 +99,30 @@ Both changes only process noised sums, so the guarantee is the same. On seeds 2 
 No single change reaches 0.9. The missing words belong to phones of which a fifth answer, and their signal in one round is about 1.6 standard deviations. I expected larger rounds to help, but more words then interfere in fewer sums.
 The last row gains most. It was not built, since it needs a stratified selection and 520,000 invitations, and takes eight rounds' time.
 
+## Searching in levels
+
+The tuning above used words of nearly equal frequency, all near the noise. With Zipf frequencies, [less noise lost common words](bugs/less-noise-loses-common-words.md).
+Each cell below is one offline run of `advance_state`: 6,000 answers a round, each with 10 draws from 5,000 random words, and a size limit of 64. It has the words found, and in brackets how many of the top 70 are missing.
+
+| Search | Letters | Deviation 4 | 1.5 | 0.6 | 0.1 |
+|---|---|---|---|---|---|
+| One level, 1,500 buckets (format 6) | Latin | 190 | 466 | 42 (35) | 76 (8) |
+| One level, 300 buckets | Latin | 190 | 420 | 551 | 637 |
+| | Cyrillic | 159 | 377 | 169 (2) | 37 (37) |
+| | Thai | 133 (1) | 195 (7) | 31 (39) | 25 (45) |
+| That, with the limit per byte in the residual's deviation | Thai | 133 (1) | 33 (39) | 17 (53) | 22 (49) |
+| Levels, ending once 5% of the residual would exceed 3 deviations | Thai | 156 | 124 | 155 | 233 |
+| Levels, ending at 20% | Thai | 156 | 414 | 794 | 491 |
+| Levels that search only buckets above 12 deviations | Thai | 144 (1) | 412 | 734 | 240 |
+| **Levels, with buckets above 6** | Latin | 187 | 517 | 642 | 695 |
+| | Cyrillic | 180 | 467 | 962 | 862 |
+| | Thai | 156 | 414 | 794 | 667 |
+
+My first two guesses were wrong. Fewer buckets only move the failure to longer words and less noise, and would cost the flat distribution its recall. Rescaling the limit did not help.
+A level keeps the words of earlier ones, so a failure at a low level can no longer lose them, and a rule for ending early only lost words.
+The rarest words still vary: the count at 0.1 is below that at 0.6 in two scripts.
+If no bucket exceeds 30 deviations, there is one level, so the search near the noise is unchanged and its low recall has another cause.
+
 ## On a cluster
 
 `python -m benchmarks.word_discovery --process-count 18`, once, on 32 shared cores, with 325,000 invitations and 194,940 answers:

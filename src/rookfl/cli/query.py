@@ -39,7 +39,7 @@ async def create_query(
     epsilon: Annotated[float, typer.Option(help="The budget of all its rounds.")],
     delta: Annotated[float | None, typer.Option(help="Default: 1e-8.")] = None,
     max_word_size: Annotated[
-        int | None, typer.Option(help="In bytes of UTF-8. Default: 24.")
+        int | None, typer.Option(help="In bytes of UTF-8. Default: 64, the maximum.")
     ] = None,
     categories: Annotated[
         list[str] | None, typer.Option("--category", help="A histogram's category. Repeatable.")

@@ -25,7 +25,7 @@ from tests.programs import build_kotlin_client
 # A few devices outweigh only the noise of a useless budget.
 EPSILON = 1000
 MARKUP = "<b>\x1b[2J"
-WORDS = ["yeet", "größe", "こんにちは", "🙂", "x" * 24, MARKUP, "\u202eabc"]
+WORDS = ["yeet", "größe", "こんにちは", "🙂", "x" * 64, MARKUP, "\u202eabc"]
 
 
 @pytest.fixture(scope="module")
@@ -69,7 +69,7 @@ def test_guide_goes_from_a_query_to_a_release_that_predicts_a_new_word(tmp_path)
 
 async def test_words_are_found_despite_a_failover_and_stay_text(job, cluster, transport, tmp_path):
     await create_query(job, 8, "heavy-hitters")
-    value_lists = [[*WORDS, "y" * 25, "\ud800", ""]] * 7 + [[]]
+    value_lists = [[*WORDS, "y" * 65, "\ud800", ""]] * 7 + [[]]
     for version in range(1, 6):
         await answer_round(job, version, value_lists)
         if version == 2:
@@ -116,7 +116,7 @@ async def test_histogram_from_the_command_line_counts_a_device_once(job):
 
     rows = json.loads(await run_command(job, "query", "result", job.job_id, "--json"))["rows"]
     shares = {row["label"]: row["value"] for row in rows}
-    assert shares == pytest.approx({"a": 1.75 / 4, "b": 0.25 / 4, None: 1 / 4}, abs=0.05)
+    assert shares == pytest.approx({"a": 1.75 / 3, "b": 0.25 / 3, None: 1 / 3}, abs=0.05)
     assert "2 of 2 rounds" in await run_command(job, "query", "status", job.job_id)
     assert "has one budget" in await run_command(job, *arguments, "--epsilon=9", expected_code=1)
     for refused in (
@@ -167,7 +167,7 @@ async def test_servers_see_equal_outcomes_with_and_without_values_of_another_typ
         updates = (await job.operator.get_manifest(job.job_id, version)).updates
         assert [update.example_count for update in updates] == [1] * 4
     rows = (await job.operator.get_query_result(job.job_id)).rows
-    assert [row.value for row in rows] == pytest.approx([0, 1 / 4], abs=0.05)
+    assert [row.value for row in rows] == pytest.approx([0, 1], abs=0.1)
 
 
 async def test_training_app_answers_only_the_queries_that_it_allows(job, cluster, transport):
@@ -230,10 +230,10 @@ async def answer_with_kotlin(job, directory, kind, settings, values, invalid_val
 
 async def test_kotlin_devices_answer_concurrent_queries_of_every_kind(cluster, transport, tmp_path):
     cases = [
-        ("heavy-hitters", {}, [*WORDS[1:5], "y" * 25], 1, dict.fromkeys(WORDS[1:5], 0.5)),
+        ("heavy-hitters", {}, WORDS[1:5], "y" * 65, dict.fromkeys(WORDS[1:5], 0.5)),
         ("histogram", {"bounds": (2,)}, [1, 2, 2.5, 9], "a", {"[-inf, 2)": 0.25, "[2, inf)": 0.75}),
         ("histogram", {"categories": ("a",)}, ["a", "a", "a", "b"], 1, {"a": 0.75, None: 0.25}),
-        ("mean", {"bounds": (-1, 1)}, [0, 7], "a", {"mean": 0.5}),
+        ("mean", {"bounds": (-1, 1)}, [False, 7], "a", {"mean": 0.5}),
     ]
     await asyncio.to_thread(build_kotlin_client)
     results = await asyncio.gather(

@@ -41,13 +41,13 @@ def create_descriptor(state, invited_count=65_536):
     return create_query_descriptor(state.stage, plan, Attempt("query", 1, 0, ""), [], noise), noise
 
 
-def run_rounds(state, draw_values, device_count, generator):
+def run_rounds(state, draw_values, device_count, generator, deviation=NOISE_DEVIATION):
     evidence = {}
     while state.result is None:
         total = sum(create_vector(state, draw_values(), generator) for _ in range(device_count))
-        total += generator.normal(0, NOISE_DEVIATION, total.size)
+        total += generator.normal(0, deviation, total.size)
         state, evidence = advance_state(
-            state, evidence, RoundSum(total, NOISE_DEVIATION, [1.0] * device_count)
+            state, evidence, RoundSum(total, deviation, [1.0] * device_count)
         )
         yield state
 
@@ -116,11 +116,57 @@ def test_float16_infinities_are_clipped_to_wider_bounds():
         (HEAVY_HITTERS, 1),
         (HEAVY_HITTERS, "secret"),
         (HEAVY_HITTERS, [b"secret"]),
+        (HEAVY_HITTERS, ["x" * 65]),
+        (MEAN, np.array(3.0)),
+        (MEAN, np.ma.masked_all(1)),
     ],
 )
 def test_invalid_values_give_the_vector_of_a_device_without_values(query, values):
     assert not create_vector(QueryState(query, "query", 0), values, np.random.default_rng(0)).any()
     assert filter_values(query, values) == ([], 1)
+
+
+def test_numpy_scalars_count_like_those_of_python():
+    values = [*np.array([True, False]), np.array(3.0), True]
+    assert filter_values(MEAN, values) == ([1, 0, 3, 1], 0)
+
+
+def test_default_size_includes_thai_and_tamil_words():
+    words = ["มหาวิทยาลัย", "பல்கலைக்கழகம்"]
+    generator, state = np.random.default_rng(0), QueryState(HEAVY_HITTERS, "query", 0)
+    *_, state = run_rounds(state, lambda: words, 300, generator)
+    assert {row.label for row in state.result.rows} == set(words)
+
+
+@pytest.mark.parametrize(("first_letter", "noise_deviation"), [("\u0430", 0.2), ("ก", 0.05)])
+def test_low_noise_loses_no_common_word(first_letter, noise_deviation):
+    generator, frequencies = np.random.default_rng(0), 1 / np.arange(1, 3001)
+    words = [
+        "".join(map(chr, ord(first_letter) + generator.integers(32, size=size)))
+        for size in generator.integers(4, 12, len(frequencies))
+    ]
+
+    def draw_values():
+        return [words[n] for n in generator.choice(len(words), 10, p=probabilities)]
+
+    state, probabilities = QueryState(HEAVY_HITTERS, "query", 0), frequencies / frequencies.sum()
+    *_, state = run_rounds(state, draw_values, 600, generator, noise_deviation)
+    assert set(words[:70]) <= {row.label for row in state.result.rows} <= set(words)
+
+
+@pytest.mark.parametrize(("bin_count", "answer_rate"), [(3, 0.05), (3, 1), (50, 0.5), (1024, 0.5)])
+def test_bins_are_shares_among_the_devices_with_values(bin_count, answer_rate):
+    query = QueryConfig("histogram", 1, bounds=tuple(range(bin_count - 1)))
+    generator, state = np.random.default_rng(0), QueryState(query, "query", 0, round_index=1)
+    rows = []
+    for _ in range(60):
+        total = generator.normal(0, NOISE_DEVIATION, 1024)
+        total[:2] += generator.multinomial(generator.binomial(9000, answer_rate), [0.8, 0.2])
+        result = advance_state(state, {}, RoundSum(total, NOISE_DEVIATION, [1.0] * 9000))[0].result
+        rows.append(result.rows[0])
+    errors, bounds = np.array([(abs(row.value - 0.8), row.error_bound) for row in rows]).T
+    assert np.mean(errors <= bounds) >= 0.9
+    assert np.mean(bounds) < 0.12
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -155,7 +201,7 @@ def test_count_threshold_follows_the_share_of_wrong_spellings(wrong_count, min_r
         assert found_count >= max(min_recall * true_count, 0.95 * len(rows))
 
 
-@pytest.mark.parametrize(("query", "expected"), [(HISTOGRAM, 0.3 * 0.5), (MEAN, 5.0)])
+@pytest.mark.parametrize(("query", "expected"), [(HISTOGRAM, 0.3), (MEAN, 5.0)])
 def test_error_bounds_cover_the_true_value(query, expected):
     generator, state = np.random.default_rng(0), QueryState(query, "query", 0, round_index=1)
 
@@ -172,7 +218,7 @@ def test_error_bounds_cover_a_value_that_only_the_heaviest_devices_have():
     generator, state = np.random.default_rng(0), QueryState(HISTOGRAM, "query", 0, round_index=1)
     weights, is_covered = [0.25] * 900 + [1.0] * 100, []
     for count in generator.binomial(100, 0.2, 300):
-        total = RoundSum(np.array([count, 0.0]), 0.0, weights)
+        total = RoundSum(np.array([count, sum(weights) - count]), 0.0, weights)
         row = advance_state(state, {}, total)[0].result.rows[0]
         is_covered.append(abs(row.value - 0.2 * 100 / sum(weights)) <= row.error_bound)
     assert np.mean(is_covered) >= 0.93

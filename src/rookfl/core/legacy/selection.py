@@ -11,6 +11,7 @@ from rookfl.core.legacy import planning as legacy_planning
 from rookfl.core.legacy import tensor_roles as legacy_roles
 from rookfl.core.legacy import tensor_scales as legacy_scales
 from rookfl.core.legacy.derivation import LegacyDerivation
+from rookfl.core.legacy.queries import LegacyQueryDerivation
 from rookfl.core.legacy.secure_scales import get_plan_inputs
 from rookfl.core.queries.rounds import advance_dropout_state, derive_query_plan
 from rookfl.core.records.manifest import LearningState, RoundPlan
@@ -65,6 +66,8 @@ _QUERY_ARITHMETIC = Arithmetic(
 
 def select_arithmetic(config: JobConfig) -> Arithmetic:
     """For the verification of a manifest, and for a round that was open at an upgrade."""
+    if config.query and config.format_version <= 6:
+        return _QUERY_ARITHMETIC._replace(derive_version=LegacyQueryDerivation.derive_version)
     if config.query:
         return _QUERY_ARITHMETIC
     if config.format_version <= 5:

@@ -10,6 +10,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from rookfl.core.optimizers.threads import map_in_threads
@@ -20,6 +21,9 @@ from rookfl.system.jit import lazy_numba as numba
 
 Values = NDArray[np.float64]
 
+# In the deviations of a level: no bucket exceeds the first at the first level, and only the last
+# level searches the buckets below the second.
+_MAX_FIRST_STRENGTH, _MIN_LEVEL_STRENGTH = 30.0, 6.0
 # Each pass subtracts the words that earlier ones have found, and learns their spelling.
 _MAX_PASS_COUNT = 10
 _BEAM_WIDTH = 16
@@ -57,10 +61,27 @@ def find_words(
 ) -> tuple[list[str], list[str]]:
     """Return `state.words` with the further confident words, and the other candidates by score.
 
-    `strengths` has each bucket's value in the stage "locate".
+    `strengths` has each bucket's value in the stage "locate". Far above the noise, the other words
+    are the noise. So the search first assumes a larger deviation, which hides all but the most
+    common words, and halves it after it has subtracted those.
     """
+    deviations = [1.0]
+    while deviations[-1] * _MAX_FIRST_STRENGTH < strengths.max():
+        deviations.append(2 * deviations[-1])
+    for deviation in reversed(deviations[1:]):
+        scaled_sums = [item._replace(values=item.values / deviation) for item in sums]
+        words, _ = search_level(state, scaled_sums, strengths / deviation, _MIN_LEVEL_STRENGTH)
+        state = structs.replace(state, words=words)
+    return search_level(state, sums, strengths)
+
+
+def search_level(
+    state: QueryState, sums: Sequence[SpelledSum], strengths: Values, min_strength: float = -np.inf
+) -> tuple[list[str], list[str]]:
+    """Like `find_words`, for one deviation of the noise."""
     words, candidates = list(state.words), dict[str, float]()
-    buckets = np.flatnonzero(np.any([item.is_selected for item in sums], axis=0)).tolist()
+    is_selected = np.any([item.is_selected for item in sums], axis=0)
+    buckets = np.flatnonzero(is_selected & (strengths >= min_strength)).tolist()
     solved = {compute_bucket(state.seed, word.encode()) for word in words}
     for _ in range(_MAX_PASS_COUNT):
         residuals = np.array([_compute_residual(state.seed, item, words) for item in sums])

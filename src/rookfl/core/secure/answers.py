@@ -123,17 +123,36 @@ def create_vector(
 
 
 def filter_values(query: QueryConfig, values: Values) -> tuple[list[Any], int]:
-    """Return the values of the type that `query` expects, without NaN, and the number of others.
+    """Return the values that `query` can count, and the number of others, such as NaN.
 
-    Servers choose that type and would see an error, which would reveal that the device has values.
+    Servers choose their type and would see an error, which would reveal that the device has values.
     """
-    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+    is_scalar = isinstance(values, str | bytes) or getattr(values, "ndim", None) == 0
+    if is_scalar or not isinstance(values, Iterable):
         return [], 1
     # NumPy would round a bound to the value's type, so a float16 infinity would not be clipped.
-    items = [item.item() if isinstance(item, np.number) else item for item in values]
+    items = list(map(_convert_scalar, values))
     expected_type = Real if query.bounds else str
-    valid_items = [item for item in items if isinstance(item, expected_type) and item == item]
+    valid_items: list[Any] = [
+        item for item in items if isinstance(item, expected_type) and item == item
+    ]
+    if query.kind == "heavy-hitters":
+        valid_items = [item for item in valid_items if _is_valid_word(query, item)]
     return valid_items, len(items) - len(valid_items)
+
+
+def _convert_scalar(value: Any) -> Any:
+    """Return the Python value of a NumPy scalar, or of an array or tensor without dimensions."""
+    is_scalar = getattr(value, "ndim", None) == 0 and hasattr(value, "item")
+    # The value of a date can be its nanoseconds, and that of a masked element is 0.
+    is_number = is_scalar and not isinstance(value, np.datetime64) and value is not np.ma.masked
+    return value.item() if is_number else value
+
+
+def _is_valid_word(query: QueryConfig, word: str) -> bool:
+    content = word.encode(errors="ignore")
+    # A lone surrogate has no UTF-8 encoding.
+    return 0 < len(content) <= query.max_word_size and content.decode() == word
 
 
 def mix_bits(state: Any, value: Any) -> Any:
@@ -168,14 +187,7 @@ def _iterate_word_entries(
         words = [word for word in words if word in listed]
     else:
         buckets = range(BUCKET_COUNT) if state.buckets is None else set(state.buckets)
-        words = [
-            word
-            for word in words
-            if 0 < len(content := word.encode(errors="ignore")) <= state.query.max_word_size
-            # A lone surrogate has no UTF-8 encoding.
-            and content.decode() == word
-            and compute_bucket(seed, content) in buckets
-        ]
+        words = [word for word in words if compute_bucket(seed, word.encode()) in buckets]
     for index in generator.permutation(len(words))[:MAX_WORD_COUNT]:
         if state.stage == "count":
             yield listed[words[index]], 1

@@ -3,9 +3,9 @@
 from itertools import pairwise
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import Meta, structs
 
-from rookfl.core.settings.base import Settings
+from rookfl.core.settings.base import DERIVED, Settings
 from rookfl.core.settings.privacy import Delta, Epsilon, PrivacyConfig
 
 QueryKind = Literal["heavy-hitters", "histogram", "mean"]
@@ -13,7 +13,10 @@ Stage = Literal["locate", "spell", "count", "histogram", "mean"]
 Bound = Annotated[float, Meta(ge=-1e12, le=1e12)]
 
 DEFAULT_DELTA = 1e-8
-DEFAULT_WORD_SIZE = 24
+# A Thai or Tamil letter has 3 bytes.
+MAX_WORD_SIZE = 64
+# Stored queries of the other kinds have this value, and must equal their unchanged files.
+_UNUSED_WORD_SIZE = 24
 MAX_BIN_COUNT = 1024
 
 _HEAVY_HITTER_STAGES: tuple[Stage, ...] = ("locate", "spell", "spell", "spell", "count")
@@ -26,12 +29,15 @@ class QueryConfig(Settings, frozen=True):
     epsilon: Epsilon
     delta: Delta = DEFAULT_DELTA
     # In bytes of UTF-8.
-    max_word_size: Annotated[int, Meta(ge=1, le=64)] = DEFAULT_WORD_SIZE
+    max_word_size: Annotated[int, Meta(ge=1, le=MAX_WORD_SIZE)] = DERIVED
     categories: Annotated[tuple[str, ...], Meta(max_length=MAX_BIN_COUNT - 1)] = ()
     # The edges of a histogram's bins, or the minimum and maximum of a mean's values.
     bounds: Annotated[tuple[Bound, ...], Meta(max_length=MAX_BIN_COUNT - 1)] = ()
 
     def __post_init__(self) -> None:
+        if self.max_word_size is DERIVED:
+            size = MAX_WORD_SIZE if self.kind == "heavy-hitters" else _UNUSED_WORD_SIZE
+            structs.force_setattr(self, "max_word_size", size)
         is_valid, expectation = {
             "heavy-hitters": (not (self.categories or self.bounds), "no categories or bounds"),
             "histogram": (bool(self.categories) != bool(self.bounds), "categories or bounds"),

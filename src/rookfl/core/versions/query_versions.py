@@ -8,7 +8,7 @@ from rookfl.core.aggregation.secure_rounds import check_noised_bounds, compute_d
 from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.privacy import mechanism
 from rookfl.core.queries.rounds import advance_dropout_state, create_query_descriptor
-from rookfl.core.queries.stages import RoundSum, advance_state
+from rookfl.core.queries.stages import LIVE_RULES, RoundSum, advance_state
 from rookfl.core.records.queries import QueryState
 from rookfl.core.records.secure import SecureRecord
 from rookfl.core.secure.answers import decode_answer_plan, decode_query_state, encode_query_state
@@ -34,6 +34,8 @@ def create_query_model(job_id: str, query: QueryConfig) -> tensors.Tensors:
 class QueryDerivation(Derivation):
     """The optimizer state holds the noised sums that later rounds need."""
 
+    query_rules = LIVE_RULES
+
     def _create_version(self) -> Publication:
         config, parent, state = self.config, self.parent, decode_query_state(self.base)
         assert parent.privacy
@@ -47,7 +49,7 @@ class QueryDerivation(Derivation):
         account = mechanism.charge_sum(config, parent.privacy, secure.noise or None)
         digest = parent.optimizer_digest
         evidence = tensors.decode_tensors(self.parent_blobs[digest]) if digest else {}
-        state, evidence = advance_state(state, evidence, total)
+        state, evidence = advance_state(state, evidence, total, self.query_rules)
         blobs = list(
             map(encode_blob, [encode_query_state(state), stored, evidence, privacy_state.tensors])
         )

@@ -99,7 +99,13 @@ internal class QueryState(fields: JSONObject) {
 
     /** A Java app's collection can contain null. */
     fun isValidValue(value: Any?): Boolean =
-        if (bounds.isEmpty()) value is String else value is Number && !value.toDouble().isNaN()
+        when {
+            bounds.isNotEmpty() -> value is Boolean || value is Number && !value.toDouble().isNaN()
+            value !is String -> false
+            kind != "heavy-hitters" -> true
+            // A lone surrogate has no UTF-8 encoding.
+            else -> value.toByteArray().let { it.size in 1..maxWordSize && String(it) == value }
+        }
 
     /**
      * Returns a vector whose norm is at most 1. It omits invalid values: servers choose the expected
@@ -109,7 +115,7 @@ internal class QueryState(fields: JSONObject) {
         val values = appValues.filter(::isValidValue)
         val vector = DoubleArray(STAGE_SIZES.getValue(checkNotNull(stage)).first)
         if (values.isEmpty()) return vector
-        val numbers = values.filterIsInstance<Number>().map(Number::toDouble)
+        val numbers = values.mapNotNull { if (it is Boolean) (if (it) 1.0 else 0.0) else (it as? Number)?.toDouble() }
         val divisor =
             when (stage) {
                 "mean" -> {
@@ -137,11 +143,8 @@ internal class QueryState(fields: JSONObject) {
     private fun addWords(vector: DoubleArray, words: Set<String>) {
         val selected =
             words.filter {
-                val bytes = it.toByteArray()
-                // A lone surrogate has no UTF-8 encoding.
-                val isValid = bytes.size in 1..maxWordSize && String(bytes) == it
                 if (stage == "count") it in wordIndices
-                else isValid && buckets?.contains(computeBucket(bytes)) != false
+                else buckets?.contains(computeBucket(it.toByteArray())) != false
             }
         for (word in selected.shuffled(SecureRandom()).take(MAX_WORD_COUNT)) {
             when (stage) {
