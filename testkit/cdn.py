@@ -84,7 +84,12 @@ def run_cdn(cluster, worker_count=1, store_url=None):
         replacements |= dict.fromkeys(directives, " #")
     replacements["/etc/nginx/rookfl-store"] = directory / "store"
     if store_url:
-        bucket_url = store_url.replace("s3:/", os.environ["AWS_ENDPOINT_URL"])
+        # Like S3's name, the bucket has eight addresses.
+        server = f"server {urlsplit(os.environ['AWS_ENDPOINT_URL']).netloc} max_fails=0;"
+        replacements["upstream rookfl_origin"] = (
+            f"upstream s3 {{{8 * server}}} upstream rookfl_origin"
+        )
+        bucket_url = store_url.replace("s3://", "http://s3/")
         store_replacements = {
             "https://bucket.s3.example/prefix": bucket_url,
             " proxy_ssl_trusted_certificate": " #",

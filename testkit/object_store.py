@@ -103,7 +103,7 @@ class S3Proxy(ThreadingHTTPServer):
 
     "unavailable" (503), "no_route" (a gateway's 404), "stall", "wrong_bytes", "lost_response"
     (500 after the write), "no_body", "short_body" (ends after 1,000 bytes) or "slow_body" (takes
-    `SLOW_BODY_SECONDS`).
+    `SLOW_BODY_SECONDS`). An integer is the status of an error.
     """
 
     def __init__(self, upstream_address, host="127.0.0.1"):
@@ -137,6 +137,9 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.command, self.path))
         fault = self.server.select_fault(self.command, self.path)
+        if isinstance(fault, int):
+            self.send_error(fault)
+            return
         if fault == "stall":
             self.close_connection = self.server.is_closed.wait()
             return

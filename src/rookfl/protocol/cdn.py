@@ -3,6 +3,8 @@
 from cryptography.hazmat.primitives.ciphers import Cipher, CipherContext, algorithms, modes
 
 KEY_SIZE = 16
+# Of a file on a CDN, from an aggregator or from the store. Its path names its content.
+FILE_CACHE_CONTROL = "public, max-age=31536000, immutable, no-transform"
 _BLOCK_SIZE = 16
 
 

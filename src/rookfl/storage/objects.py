@@ -112,12 +112,18 @@ class ObjectStore:
             with ThreadPoolExecutor(_CONCURRENT_PART_COUNT) as pool:
                 return StoredObject(b"".join(pool.map(read_part, range(0, size, PART_SIZE))), etag)
 
-    def write_object(self, key: str, content: bytes) -> None:
+    def write_object(self, key: str, content: bytes, cache_control: str = "") -> None:
         """An interrupted write leaves the earlier object, if any."""
         with self._translate_errors(f"write {key}"):
             part_count = min(1 + len(content) // PART_SIZE, _CONCURRENT_PART_COUNT)
             client = self._writer if part_count == 1 else self._create_writer(part_count)
-            client.put(key, content, chunk_size=PART_SIZE, max_concurrency=_CONCURRENT_PART_COUNT)
+            client.put(
+                key,
+                content,
+                attributes={"Cache-Control": cache_control} if cache_control else {},
+                chunk_size=PART_SIZE,
+                max_concurrency=_CONCURRENT_PART_COUNT,
+            )
 
     def replace_object(self, key: str, content: bytes, etag: str | None) -> bool:
         """Write only if the object has `etag`, or for None is absent. Return whether it did."""

@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
+import aiohttp
 import pytest
 
 from rookfl.aggregator.downloads import bucket
@@ -14,7 +15,7 @@ from rookfl.aggregator.downloads.cdn import CdnOrigin, FileId
 from rookfl.client import HttpTransport, OperatorClient, RetryableError, decode_quantized
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.records.releases import Release, ReleasedModel
-from rookfl.protocol.cdn import create_file_cipher
+from rookfl.protocol.cdn import FILE_CACHE_CONTROL, create_file_cipher
 from rookfl.storage.objects import ObjectStore
 from rookfl.storage.state.local_status import LocalStatus
 from rookfl.system.errors import ObjectStoreError
@@ -22,10 +23,10 @@ from rookfl.tensors import compute_digest, decode_tensors
 from testkit.cdn import run_cdn
 from testkit.compilation import compile_nodes
 from testkit.guides import run_guide
-from testkit.jobs import Device, Job, create_config
+from testkit.jobs import Device, Job, create_config, send_request
 from testkit.object_store import S3Proxy
 from testkit.operations import run_command
-from testkit.waiting import wait_until
+from testkit.waiting import poll_until, wait_until
 from tests.integration.aggregator.invitations import invite_cohort, open_round
 from tests.integration.aggregator.test_cdn import RecordingTransport, draw_values
 from tests.programs import build_kotlin_client
@@ -100,6 +101,34 @@ async def test_store_has_a_release_at_its_announcement_and_the_files_of_rounds(j
     await wait_until(lambda: has_file(store, file) and has_file(store, reply.model))
 
 
+async def test_cdn_serves_the_file_whatever_the_bucket_answers(job, deployment, s3_server):
+    _, proxy, store = deployment
+    faults = {
+        "query": None,
+        "redirect": 301,
+        "encrypted": 400,
+        "insufficient": 507,
+        "slow": "stall",
+    }
+    artifacts = {name: name.encode() for name in faults}
+    await job.operator.release_version(job.job_id, 0, skip_gate=True, artifacts=artifacts)
+    files = (await Device(job, "phone").client.get_release()).artifacts
+    for name, fault in faults.items():
+        key, url = get_key(files[name]), files[name].cdn.url
+        proxy.select_fault = lambda method, path, key=key, fault=fault: (
+            fault if key in path else None
+        )
+        proxy.requests.clear()
+        for target in (f"{url}?tagging", url):
+            response = await send_request(job.transport, "GET", target, "")
+            assert (response.status, response.body) == (200, store.read_object(key).content), name
+        # An aggregator's check of the object can add one.
+        assert len([path for _, path in proxy.requests if key in path]) <= 2
+    url = f"http://{s3_server.address}/{s3_server.bucket}/artifacts/{get_key(files['query'])}"
+    async with aiohttp.request("GET", url) as response:
+        assert response.headers["Cache-Control"] == FILE_CACHE_CONTROL
+
+
 @pytest.mark.parametrize("fault", ["wrong_bytes", "unavailable", "stall"])
 async def test_failing_store_is_named_and_delays_only_new_releases(job, deployment, fault):
     cluster, proxy, store = deployment
@@ -112,9 +141,12 @@ async def test_failing_store_is_named_and_delays_only_new_releases(job, deployme
     assert difference.base_digest
     assert isinstance(error, RetryableError) and f"object store {store.url}" in str(error)
     assert (await Device(job, "phone").client.get_release()).release == 1
+    # Each aggregator notices a stall only with its next probe.
+    names = set(cluster.aggregator_names)
+    await poll_until(
+        operator.get_cluster, lambda item: item.artifact_store_problems.keys() == names
+    )
     assert store.url in await run_command(job, "job", "status", job.job_id)
-    problems = (await operator.get_cluster()).artifact_store_problems
-    assert problems.keys() == set(cluster.aggregator_names)
     assert (await operator.withdraw_release(job.job_id, 1)).releases[-1].model is None
 
 

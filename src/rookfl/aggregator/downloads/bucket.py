@@ -13,6 +13,7 @@ from async_lru import alru_cache
 
 from rookfl.aggregator.downloads.cdn import CdnOrigin, FileId
 from rookfl.core.records.releases import ReleasedModel, list_pinned_files
+from rookfl.protocol.cdn import FILE_CACHE_CONTROL
 from rookfl.protocol.device import CDN_FILE_PATH
 from rookfl.protocol.errors import ProtocolError, RefusalError
 from rookfl.storage.objects import DamagedObjectError, FileMetadata, ObjectStore
@@ -56,8 +57,9 @@ class ArtifactBucket:
 
         async def upload_file() -> None:
             ciphertext = await self._cdn.encrypt_file(file_id.digest, content)
+            key = self._get_key(file_id)
             await self._run_request(
-                self._store.write_object, self._get_key(file_id), bytes(ciphertext)
+                lambda: self._store.write_object(key, bytes(ciphertext), FILE_CACHE_CONTROL)
             )
 
         if len(self._uploads) < _MAX_UPLOAD_COUNT:
@@ -141,7 +143,7 @@ class ArtifactBucket:
 
     def _write_verified(self, key: str, content: bytes) -> None:
         """Blocks."""
-        self._store.write_object(key, content)
+        self._store.write_object(key, content, FILE_CACHE_CONTROL)
         if (stored := self._store.read_object(key)) is None or stored.content != content:
             raise ObjectStoreError(f"object store {self._store.url}: {key} has wrong bytes")
 

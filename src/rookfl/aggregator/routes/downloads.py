@@ -11,6 +11,7 @@ from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.http_server.bodies import discard_body
 from rookfl.http_server.messages import Request, Response
 from rookfl.protocol import device
+from rookfl.protocol.cdn import FILE_CACHE_CONTROL
 from rookfl.protocol.errors import (
     ErrorCode,
     RefusalError,
@@ -75,7 +76,7 @@ class DownloadRoutes:
         model = file.content if isinstance(file, SharedFile) else file
         headers = {
             "Accept-Ranges": "bytes",
-            "Cache-Control": "public, max-age=31536000, immutable, no-transform",
+            "Cache-Control": FILE_CACHE_CONTROL,
             "Content-Type": "application/octet-stream",
             "ETag": f'"{tag}"',
         }
