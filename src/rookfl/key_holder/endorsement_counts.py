@@ -75,6 +75,7 @@ class EndorsementCounts:
             database.execute(
                 "CREATE INDEX IF NOT EXISTS lists_by_model ON device_lists (model_digest)"
             )
+            database.execute("CREATE TABLE IF NOT EXISTS list_ends (last_row_id INTEGER)")
             _migrate_weight_lists(database)
             budget_ledger.create_tables(database)
             database.execute("CREATE TABLE IF NOT EXISTS file_ids (file_id TEXT)")
@@ -161,10 +162,7 @@ class EndorsementCounts:
             budget_ledger.insert_sum(database, attempt.job_id, noise, device_ids)
             for digest in model_digests:
                 _insert_tags(database, digest, _tag_devices(digest, device_ids))
-            database.execute(
-                "DELETE FROM device_lists WHERE rowid <= last_insert_rowid() - ?",
-                (_RETAINED_LIST_COUNT,),
-            )
+            _delete_old_lists(database)
             database.execute(
                 "REPLACE INTO counts VALUES (?, ?)", (_compute_key(attempt), expected_count + 1)
             )
@@ -222,6 +220,18 @@ def _select_devices(database: sqlite3.Connection, model_digests: Iterable[str]) 
 
 def _insert_tags(database: sqlite3.Connection, digest: str, tags: Iterable[int]) -> None:
     database.execute(_INSERT_TAGS, (digest, msgspec.msgpack.encode(sorted(tags))))
+
+
+def _delete_old_lists(database: sqlite3.Connection) -> None:
+    """Call after each list. `list_ends` has its last row, since it has one row per digest."""
+    insertion = database.execute("INSERT INTO list_ends SELECT MAX(rowid) FROM device_lists")
+    expired = [(insertion.lastrowid or 0) - _RETAINED_LIST_COUNT]
+    database.execute(
+        "DELETE FROM device_lists "
+        "WHERE rowid <= (SELECT last_row_id FROM list_ends WHERE rowid = ?)",
+        expired,
+    )
+    database.execute("DELETE FROM list_ends WHERE rowid <= ?", expired)
 
 
 def _migrate_weight_lists(database: sqlite3.Connection) -> None:

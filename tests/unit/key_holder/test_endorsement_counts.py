@@ -45,12 +45,15 @@ def test_refused_list_stores_nothing(tmp_path):
     assert counts.read_devices(["file", "tensors"]).device_count == 3
 
 
-def test_only_lists_beyond_the_retained_count_are_forgotten(tmp_path, monkeypatch):
+@pytest.mark.parametrize("digest_count", [1, 2, 4])
+def test_only_lists_beyond_the_retained_count_are_forgotten(tmp_path, monkeypatch, digest_count):
     monkeypatch.setattr(endorsement_counts, "_RETAINED_LIST_COUNT", 3)
     counts = EndorsementCounts(tmp_path / "counts.sqlite")
-    for digest in "abcd":
-        store_list(counts, [digest], ["device"])
-    assert [counts.read_devices([digest]).device_count for digest in "abcd"] == [0, 1, 1, 1]
+    for model in "abcd":
+        store_list(counts, [f"{model}{index}" for index in range(digest_count)], ["device"])
+    for index in range(digest_count):
+        device_counts = [counts.read_devices([f"{model}{index}"]).device_count for model in "abcd"]
+        assert device_counts == [0, 1, 1, 1]
 
 
 def test_database_of_format_5_keeps_its_counts_and_devices(tmp_path):
