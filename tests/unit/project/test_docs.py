@@ -1,6 +1,7 @@
 """The manual against the code: links, configuration keys, commands and error codes."""
 
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -113,3 +114,15 @@ def test_error_table_has_every_code_with_its_status():
     )
     statuses = {code: int(status) for codes, status in rows for code in re.findall(r"\w+", codes)}
     assert statuses == HTTP_STATUSES
+
+
+@pytest.mark.parametrize("role", ["coordinator", "aggregator", "selector"])
+def test_installation_starts_each_role_with_its_own_unit(role):
+    function = re.search(r"^get_unit\(\).*", (DOCS_DIRECTORY / "operations.md").read_text(), re.M)[
+        0
+    ]
+    unit = subprocess.check_output(["bash", "-c", f"{function}; get_unit {role[0]}1"], text=True)
+    service = (
+        ROOT_DIRECTORY / "deploy/systemd" / unit.replace(f"{role[0]}1\n", ".service")
+    ).read_text()
+    assert re.search(r"^ExecStart=\S+ (\S+)", service, re.M)[1] == role
