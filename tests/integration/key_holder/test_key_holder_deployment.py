@@ -96,6 +96,9 @@ async def test_key_holders_join_a_running_deployment_and_rotate_their_keys(tmp_p
             await (await deployment.connect_job()).create(create_config(4, 4))
         job = await create_secure_job(deployment)
         await run_round(job, 1)
+        model_file = await operator.get_model(job.job_id, 0)
+        evaluation = await operator.start_evaluation(job.job_id, model_file)
+        assert evaluation.candidate.job_id.startswith("file-")
         await operator.stop_job(job.job_id)
 
         # A holder that changes its key too early is left out, and the cluster status says why.

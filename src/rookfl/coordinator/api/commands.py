@@ -99,7 +99,8 @@ class JobCommands:
     ) -> None:
         """Publish version 0, or succeed if the job exists with this model and these settings."""
         snapshot = await self._view.read()
-        check_cluster_support(snapshot, config)
+        # A stopped job only stores a file, and no device ever reports to it.
+        check_cluster_support(snapshot, config, has_rounds=not is_stopped)
         await self.check_optimizer(config)
         try:
             publication = await asyncio.to_thread(

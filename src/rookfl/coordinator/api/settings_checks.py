@@ -64,8 +64,10 @@ def change_settings(job: Job, changes: Mapping[str, Any], floor: PrivacyFloor) -
     return structs.replace(job, next_config=config if compute_changes(job.config, config) else None)
 
 
-def check_cluster_support(snapshot: Snapshot, config: JobConfig) -> None:
-    _check_config(config, snapshot.privacy_floor)
+def check_cluster_support(
+    snapshot: Snapshot, config: JobConfig, *, has_rounds: bool = True
+) -> None:
+    _check_config(config, snapshot.privacy_floor if has_rounds else PrivacyFloor(1, False))
     heartbeats = snapshot.heartbeats.values()
     if config.secure_aggregation and not any(item.has_key_holders for item in heartbeats):
         raise RefusalError(

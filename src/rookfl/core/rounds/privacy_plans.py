@@ -4,7 +4,7 @@ import math
 
 from msgspec import Struct
 
-from rookfl.core.config import MAX_COHORT_SIZE
+from rookfl.core.config import MAX_COHORT_SIZE, JobConfig
 from rookfl.core.masking.descriptor import SEED_COUNT
 from rookfl.core.privacy import accounting
 from rookfl.core.privacy.floor import DEPLOYMENT_MIN_QUORUM
@@ -64,7 +64,8 @@ def plan_budget(request: BudgetRequest) -> BudgetPlan:
         return plan
     if not plans:
         raise SmallFleetError(
-            f"epsilon {request.epsilon:g} needs cohorts of over {MAX_COHORT_SIZE:,} devices"
+            f"epsilon {request.epsilon:g} needs cohorts of over {MAX_COHORT_SIZE:,} devices, or "
+            "more excluded devices than a job can have; raise it, or lower the number of rounds"
         )
     raise SmallFleetError(
         f"a population of {request.population:,} is too small for epsilon {request.epsilon:g} at "
@@ -85,7 +86,15 @@ def _list_plans(request: BudgetRequest) -> list[BudgetPlan]:
         for level in RELATIVE_NOISE_LEVELS
         for config, multiplier in accounts
     )
-    return [plan for plan in plans if plan.cohort_size <= MAX_COHORT_SIZE]
+    return [plan for plan in plans if plan.cohort_size <= MAX_COHORT_SIZE and _is_valid(plan)]
+
+
+def _is_valid(plan: BudgetPlan) -> bool:
+    try:
+        JobConfig(cohort_size=plan.cohort_size, quorum=plan.quorum, privacy=plan.privacy)
+    except ValueError:
+        return False
+    return True
 
 
 def _list_separations(round_count: int) -> list[int]:

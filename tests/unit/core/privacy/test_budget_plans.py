@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 
 from rookfl.cli.common.options import CommandError
 from rookfl.cli.main import app
+from rookfl.core.config import JobConfig
 from rookfl.core.masking.noise_plans import NoiseBudget, NoisePlan, NoiseSeries
 from rookfl.core.privacy import accounting, holder_noise, mechanism
 from rookfl.core.privacy.statements import NoGuaranteeError, create_statement
@@ -160,3 +161,15 @@ def test_statement_covers_the_whole_lineage_and_its_weakest_job():
     for tables, message in [(({}, secure), r"trained with \[privacy\]"), ((), "uploaded model")]:
         with pytest.raises(NoGuaranteeError, match=message):
             create_statement(create_release(*tables))
+
+
+@pytest.mark.parametrize(("epsilon", "round_count"), [(1, 500), (0.5, 300), (2, 1000)])
+def test_plan_of_many_rounds_is_a_valid_job_or_is_refused(epsilon, round_count):
+    request = BudgetRequest(40_000_000, epsilon, 1e-10, round_count=round_count)
+    try:
+        plan = plan_budget(request)
+    except SmallFleetError as error:
+        assert "lower the number of rounds" in str(error)
+    else:
+        config = JobConfig(cohort_size=plan.cohort_size, quorum=plan.quorum, privacy=plan.privacy)
+        assert config.privacy.round_count == round_count
