@@ -11,6 +11,7 @@ from rookfl import tensors
 from rookfl.aggregator.uploads.parser import UpdateParser, get_max_update_size
 from rookfl.auth.tickets import Ticket
 from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.masked_evaluations import compute_scored_ranges
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.quality.scores import DeviceScores
@@ -57,6 +58,9 @@ class Task(ABC):
     expected_body: str
     exact_tensors: tuple[str, ...] = ()
     evaluated_models: Sequence[EvaluatedModel] = ()
+
+    def get_metric_ranges(self) -> dict[str, tuple[float, float]]:
+        return self.config.metrics
 
     @abstractmethod
     def validate_report(self, report: Report) -> Addition:
@@ -134,6 +138,10 @@ class EvaluationTask(Task):
             expected_body="JSON scores",
             evaluated_models=evaluation.models,
         )
+        self._metric_ranges = compute_scored_ranges(config, evaluation)
+
+    def get_metric_ranges(self) -> dict[str, tuple[float, float]]:
+        return self._metric_ranges
 
     def validate_report(self, report: Report) -> Addition:
         scores = parse_scores(len(self.evaluated_models), report.update_id, report.content)

@@ -150,7 +150,7 @@ class MemberReplies:
             exact_tensors=task.exact_tensors,
             frozen_tensors=context.plan.frozen_tensors or (),
             metrics=tuple(context.config.metrics),
-            metric_ranges=context.config.metrics,
+            metric_ranges=task.get_metric_ranges(),
             budget_seconds=assigned_seconds and max(0.0, assigned_seconds - age_seconds),
             upload_size=budget.upload_size if has_encoding else context.base.model_size,
             row_fractions=budget.row_fractions if has_encoding else ALL_ROWS,

@@ -120,11 +120,12 @@ def print_evaluation(evaluation: FleetEvaluation, as_json: bool) -> None:
         print(f"Warning: {shortage}")
     for name, scores in evaluation.metrics.items():
         counts = scores.candidate_invalid_count, scores.baseline_invalid_count
+        margin = f" ± {scores.invalid_count_margin}" if scores.invalid_count_margin else ""
         for model, count in zip(evaluation.models, counts, strict=False):
             if count:
                 print(
                     f"Warning: {name} of {model} is missing, not finite or out of range on "
-                    f"{count} of {evaluation.device_count} devices, which the means omit"
+                    f"{count}{margin} of {evaluation.device_count} devices, which the means omit"
                 )
 
 

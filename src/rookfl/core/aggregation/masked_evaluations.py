@@ -4,7 +4,7 @@ Each large locale is a slice, so the key holders enforce its minimum size like a
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -16,6 +16,7 @@ from rookfl.core.devices.selection import split_stratum
 from rookfl.core.masking.descriptor import Attempt, AttemptKey, Descriptor
 from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import HolderPolicy
+from rookfl.core.quality.masked_scores import MIN_POOL_SHARE
 from rookfl.core.quality.paired_scores import MIN_RATIO, get_level_offset
 from rookfl.core.records.evaluation import POOLED_STRATUM
 from rookfl.core.records.manifest import ClassPlan, LearningState, RoundPlan, StratumPlan
@@ -34,6 +35,8 @@ _ASSUMED_COMPLETION_RATE = 0.5
 # In standard deviations of a slice's number of reports, and of a word's noise.
 _COUNT_MARGIN, _NOISE_MARGIN = 3.0, 10.0
 _MAX_SLICE_COUNT = 32
+# Each node derives the descriptor, also that of a round which an earlier release has opened.
+_FIRST_WIDENED_FORMAT = 7
 
 
 def create_weighted_plan(
@@ -64,7 +67,9 @@ def add_locale_slices(
 ) -> RoundPlan:
     """One slice below `policy` loses the whole round, so each retry pools more locales."""
     expected_counts: dict[str, float] = defaultdict(float)
+    invited_counts = Counter[str]()
     for name, stratum in plan.strata.items():
+        invited_counts[split_stratum(name)[0]] += stratum.invited_count
         for item in stratum.get_classes().values():
             rate = _UNIT_WEIGHT / item.correction_weight
             expected_counts[split_stratum(name)[0]] += item.invited_count * rate
@@ -75,8 +80,11 @@ def add_locale_slices(
     ranked = sorted(expected_counts, key=lambda name: (-expected_counts[name], name))
     listed = [n for n in ranked if expected_counts[n] >= min_count and n != POOLED_STRATUM]
     del listed[_MAX_SLICE_COUNT - 1 :]
-    while listed and 0 < sum(expected_counts[n] for n in ranked if n not in listed) < min_count:
-        listed.pop()
+    pooled = [name for name in ranked if name not in listed]
+    if listed and 0 < sum(expected_counts[name] for name in pooled) < min_count:
+        # A listed locale joins the pool: if possible, one that the pool then represents.
+        min_size = sum(invited_counts[n] for n in pooled) * MIN_POOL_SHARE / (1 - MIN_POOL_SHARE)
+        listed.remove(next((n for n in listed[::-1] if invited_counts[n] > min_size), listed[-1]))
     locales = *listed, *[POOLED_STRATUM] * (len(listed) < len(ranked))
     secure = SecurePlan(len(locales), scores.SCORE_BIT_COUNT, 1.0, 0, slice_locales=locales)
     return structs.replace(plan, secure=secure)
@@ -97,6 +105,19 @@ def get_largest_weight(plan: RoundPlan) -> int:
     return max(c.correction_weight for s in plan.strata.values() for c in s.get_classes().values())
 
 
+def compute_scored_ranges(
+    config: JobConfig, evaluation: FleetEvaluation
+) -> dict[str, tuple[float, float]]:
+    """A check widens them, because a device masks any value outside as a failure."""
+    ranges = dict(config.metrics)
+    if evaluation.is_check and config.format_version >= _FIRST_WIDENED_FORMAT:
+        for name in config.metric_signs:
+            minimum, maximum = ranges[name]
+            extension = max(maximum - minimum, abs(minimum), abs(maximum))
+            ranges[name] = minimum - extension, maximum + extension
+    return ranges
+
+
 def create_score_descriptor(
     config: JobConfig,
     plan: RoundPlan,
@@ -107,9 +128,10 @@ def create_score_descriptor(
 ) -> Descriptor:
     assert plan.secure
     metric_count, bit_count = len(config.metrics), scores.SCORE_BIT_COUNT
+    ranges = compute_scored_ranges(config, evaluation)
     offsets = {
-        name: get_level_offset(config, name) / (maximum - minimum)
-        for name, (minimum, maximum) in config.metrics.items()
+        name: (get_level_offset(config, name) - (config.metrics[name][0] - low)) / (high - low)
+        for name, (low, high) in ranges.items()
         if evaluation.is_check and name in config.metric_signs
     }
     max_norm = scores.compute_max_score_norm(metric_count, len(offsets), 1.0)
@@ -121,7 +143,7 @@ def create_score_descriptor(
         subject_digests=list_subject_digests(evaluation.models),
         unit=unit,
         max_weight=get_largest_weight(plan),
-        metric_ranges=config.metrics,
+        metric_ranges=ranges,
         training=config.assigned_training,
         ratio_offsets=offsets,
         min_ratio=MIN_RATIO,

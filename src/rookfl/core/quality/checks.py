@@ -45,11 +45,9 @@ def find_check_obstacle(config: JobConfig) -> str | None:
 
 def get_reference_version(state: GuardState, groups: Iterable[str]) -> int:
     """Return the oldest reference of `groups`. A device compares the candidate with it."""
-    references = state.references
-    return min(
-        (references.get(x) or references.get(format_pool(x)) or references[ALL_DEVICES]).version
-        for x in groups
-    )
+    uses_anchors = state.check is not None and state.check.uses_anchors
+    references = [_get_reference(state, group) for group in groups]
+    return min(_get_oldest_version(item) if uses_anchors else item.version for item in references)
 
 
 def is_sampled(state: GuardState, position: float, groups: Iterable[str]) -> bool:
@@ -66,7 +64,7 @@ def list_scored_versions(state: GuardState) -> tuple[int, ...]:
     """Return the versions that devices download for the running check."""
     if state.check is None:
         return ()
-    versions = {reference.version for reference in state.references.values()}
+    versions = {get_reference_version(state, [group]) for group in state.references}
     return tuple(sorted(versions | {state.check.candidate_version}))
 
 
@@ -74,6 +72,7 @@ def list_needed_versions(state: GuardState) -> set[int]:
     """Return the versions that a check may score, or that an alert or a regression may name."""
     return {
         *(reference.version for reference in state.references.values()),
+        *map(_get_oldest_version, state.references.values()),
         *_list_steady_versions(state),
         *(rise.previous_version for rise in (state.rise, state.alert) if rise),
         *list_scored_versions(state),
@@ -140,17 +139,7 @@ def conclude_check(
     pooled = paired_scores.select_pooled_groups(
         sums, measured, state.references.keys() - known_groups
     )
-    references = {}
-    for group, metrics in (measured | pooled).items():
-        tested_group = format_pool(group) if group in pooled else group
-        version = get_reference_version(state, [group])
-        is_later = check.candidate_version > version and tested_group not in harmed
-        is_confirmed = all(map(paired_scores.is_confirmed, (metrics, measured[tested_group])))
-        if is_complete and is_later and is_confirmed:
-            references[group] = Reference(check.candidate_version, state.round_count)
-        else:
-            is_harmed = group in harmed or group in known_groups
-            references[group] = Reference(version, state.round_count, is_harmed)
+    references = _update_references(config, state, measured, pooled, harmed, is_complete)
     regression = _describe_regression(state, check, measured, pooled, harmed) if harmed else None
     state = structs.replace(state, check=None, references=_merge_references(state, references))
 
@@ -167,7 +156,19 @@ def conclude_check(
         state = structs.replace(state, rise=None, due_versions=())
     if not state.due_versions:
         state = _raise_alert(state, _SCORE_SHORTAGE)
-    return _start_check(config, state, latest_version), regression
+    state = _start_check(config, state, latest_version)
+    has_anchors = any(item.anchor_version is not None for item in references.values())
+    if (
+        has_anchors
+        and _is_periodic(config)
+        and not (state.check or check.uses_anchors or regression)
+    ):
+        anchor_check = structs.replace(
+            _create_check(config, latest_version, check.candidate_version, is_due=False),
+            uses_anchors=True,
+        )
+        state = structs.replace(state, check=anchor_check)
+    return state, regression
 
 
 def replace_unreadable_version(
@@ -185,9 +186,11 @@ def replace_unreadable_version(
     cause = f"no coordinator has a readable model of version {version}"
     alert = UnconfirmedAlert("", ALL_DEVICES, version, successor, cause)
     references = {
-        group: structs.replace(item, version=successor)
-        if item.version == version and not item.is_harmed
-        else item
+        group: structs.replace(
+            item,
+            version=successor if item.version == version and not item.is_harmed else item.version,
+            anchor_version=None if item.anchor_version == version else item.anchor_version,
+        )
         for group, item in state.references.items()
     }
     state = structs.replace(state, references=references, check=None, alert=state.alert or alert)
@@ -196,6 +199,52 @@ def replace_unreadable_version(
     due_versions = (candidate_version, *state.due_versions)
     due_versions = tuple(successor if item == version else item for item in due_versions)
     return _start_check(config, structs.replace(state, due_versions=due_versions), latest_version)
+
+
+def _get_reference(state: GuardState, group: str) -> Reference:
+    references = state.references
+    return references.get(group) or references.get(format_pool(group)) or references[ALL_DEVICES]
+
+
+def _get_oldest_version(reference: Reference) -> int:
+    return reference.version if reference.anchor_version is None else reference.anchor_version
+
+
+def _update_references(
+    config: JobConfig,
+    state: GuardState,
+    measured: GroupCounts,
+    pooled: GroupCounts,
+    harmed: Mapping[str, str],
+    is_complete: bool,
+) -> dict[str, Reference]:
+    """Return the references that the running check has tested."""
+    assert state.check
+    candidate_version, uses_anchors = state.check.candidate_version, state.check.uses_anchors
+    # All devices of a masked check score the oldest reference, so no group can keep its own.
+    is_stale = config.secure_aggregation and any(map(paired_scores.has_improved, measured.values()))
+    references, counts = {}, measured | pooled
+    for group in counts | (state.references if is_stale else {}):
+        tested_group = format_pool(group) if group in pooled else group
+        tests = [counts[key] for key in (group, tested_group) if key in counts]
+        is_confirmed = bool(tests) and all(map(paired_scores.is_confirmed, tests))
+        reference = _get_reference(state, group)
+        version, anchor_version = reference.version, reference.anchor_version
+        is_harmed = reference.is_harmed and group in state.references
+        if tested_group in harmed:
+            version = get_reference_version(state, [group])
+            anchor_version = None if uses_anchors else anchor_version
+            is_harmed = is_harmed or group in harmed
+        elif is_complete and uses_anchors:
+            anchor_version = None if is_confirmed else anchor_version
+        elif is_complete and candidate_version > version:
+            if is_confirmed:
+                version, is_harmed = candidate_version, False
+            elif not is_harmed and (is_stale or paired_scores.has_improved(tests[-1])):
+                version, anchor_version = candidate_version, _get_oldest_version(reference)
+        measured_round = state.round_count if tests else reference.measured_round
+        references[group] = Reference(version, measured_round, is_harmed, anchor_version)
+    return references
 
 
 def _raise_alert(state: GuardState, cause: str) -> GuardState:
@@ -208,6 +257,11 @@ def _list_steady_versions(state: GuardState) -> list[int]:
     return [trend.steady_version for groups in state.trends.values() for trend in groups.values()]
 
 
+def _is_periodic(config: JobConfig) -> bool:
+    """A masked check takes a round, so a secure job whose rounds have metrics waits for a rise."""
+    return bool(config.privacy or not config.secure_aggregation)
+
+
 def _is_period_over(state: GuardState) -> bool:
     return state.round_count >= state.last_check_round + _CHECK_INTERVAL_ROUND_COUNT
 
@@ -217,20 +271,23 @@ def _start_check(config: JobConfig, state: GuardState, latest_version: int) -> G
     oldest_version = get_reference_version(state, state.references)
     # The last one stays in any case, since only its check ends the rise.
     due = [*(v for v in state.due_versions[:-1] if v > oldest_version), *state.due_versions[-1:]]
-    # A masked check takes a round, so a secure job whose rounds have metrics waits for their rise.
-    is_periodic = config.privacy or not config.secure_aggregation
-    if not (due or (is_periodic and _is_period_over(state))):
+    if not (due or (_is_periodic(config) and _is_period_over(state))):
         return state
-    cohort_size = config.cohort_size
-    fraction = min(1.0 if due else _PERIODIC_FRACTION, _MAX_ROUND_SAMPLE_SIZE / cohort_size)
-    cohort_count = min(_SAMPLE_SIZE / cohort_size, _MAX_SAMPLED_COHORT_COUNT)
-    round_count = min(math.ceil(round(cohort_count / fraction, 6)), _MAX_SAMPLING_ROUND_COUNT)
     # A version in a series of worse rounds must wait for the check of the version before them.
     steady_version = min(_list_steady_versions(state), default=latest_version)
-    round_count = 0 if config.secure_aggregation else round_count
-    check = Check(latest_version, due[0] if due else steady_version, fraction, round_count)
+    check = _create_check(config, latest_version, due[0] if due else steady_version, bool(due))
     return structs.replace(
         state, check=check, due_versions=tuple(due[1:]), last_check_round=state.round_count
+    )
+
+
+def _create_check(config: JobConfig, check_id: int, candidate_version: int, is_due: bool) -> Check:
+    cohort_size = config.cohort_size
+    fraction = min(1.0 if is_due else _PERIODIC_FRACTION, _MAX_ROUND_SAMPLE_SIZE / cohort_size)
+    cohort_count = min(_SAMPLE_SIZE / cohort_size, _MAX_SAMPLED_COHORT_COUNT)
+    round_count = min(math.ceil(round(cohort_count / fraction, 6)), _MAX_SAMPLING_ROUND_COUNT)
+    return Check(
+        check_id, candidate_version, fraction, 0 if config.secure_aggregation else round_count
     )
 
 
@@ -242,6 +299,8 @@ def _is_complete(
     pending_count = max((counts.pending_count for counts in overall.values()), default=0)
     is_next_due = state.due_versions or _is_period_over(state)
     if is_next_due and has_verdict and scored_count > pending_count:
+        return True
+    if state.due_versions and check.uses_anchors:
         return True
     return not (check.is_sampling or pending_count)
 
@@ -284,8 +343,9 @@ def _merge_references(state: GuardState, measured: dict[str, Reference]) -> dict
     versions: set[int] = set()
     for group, reference in list(merged.items())[:_MAX_REFERENCE_COUNT]:
         is_retired = state.round_count > reference.measured_round + _MAX_ABSENT_ROUND_COUNT
-        has_room = len(versions | {reference.version}) <= _MAX_REFERENCE_VERSION_COUNT
+        own_versions = {reference.version, _get_oldest_version(reference)}
+        has_room = len(versions | own_versions) <= _MAX_REFERENCE_VERSION_COUNT
         if group == ALL_DEVICES or (has_room and not is_retired):
             references[group] = reference
-            versions.add(reference.version)
+            versions |= own_versions
     return references

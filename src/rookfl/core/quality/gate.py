@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterable, Iterator
 from statistics import NormalDist
 
+from msgspec import UNSET
+
 from rookfl.core.config import JobConfig
 from rookfl.core.records.quality import (
     ALL_DEVICES,
@@ -49,15 +51,16 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
     """Return why the candidate of a completed comparison fails. No reason means that it passes."""
     if not all(scores.counts for scores in evaluation.metrics.values()):
         return ["it has no counts by group, because an earlier release ran it; repeat it"]
+    is_noised = bool(config.privacy and config.secure_aggregation)
+    if is_noised and any(
+        scores.counts[ALL_DEVICES].noise_deviation is UNSET
+        for scores in evaluation.metrics.values()
+    ):
+        return ["an earlier release ran it, and did not store the noise of its counts; repeat it"]
     reported = {
         name: scores
         for name, scores in evaluation.metrics.items()
-        if config.metric_goals.get(name) != "none"
-        and (
-            scores.counts[ALL_DEVICES].invalid_count
-            or min(scores.candidate_invalid_count, scores.baseline_invalid_count)
-            < evaluation.device_count
-        )
+        if config.metric_goals.get(name) != "none" and _is_reported(scores, evaluation.device_count)
     }
     names = gate.metrics or reported or ["every metric"]
     if absent := [name[:64] for name in names if name not in reported]:
@@ -72,7 +75,14 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
             min_size = min(min_size, group.invited_count)
     failures += list_score_shortages(metrics.values(), min_size, config.min_metric_group_size)
     omitted_size = max(scores.max_omitted_group_size for scores in metrics.values())
-    if omitted_size >= max(config.min_metric_group_size, min_size):
+    if config.secure_aggregation:
+        if omitted_size >= max(1, min_size) and gate.min_locale_share < 1:
+            failures.append(
+                f"a locale with {omitted_size} of {invited_count} invited devices has no mean of "
+                "its own, because the key holders' minimum pools it with others; "
+                "raise cohort_size or min_locale_share"
+            )
+    elif omitted_size >= max(config.min_metric_group_size, min_size):
         failures.append("the result has no room for a large group; raise min_locale_share")
     elif omitted_size >= max(1, min_size):
         failures.append(
@@ -80,14 +90,14 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
             "min_metric_group_size, and has no mean; raise cohort_size or min_locale_share"
         )
     for name, scores in metrics.items():
-        failures += [f"{name} {cause}" for cause in _check_failure_counts(scores, min_size)]
+        causes = list(_check_failure_counts(gate, scores, min_size))
         if sign := config.metric_signs.get(name):
-            causes = list(_check_means(gate, scores, sign, min_size, len(metrics)))
-            if causes and config.privacy and config.secure_aggregation:
-                causes[:0] = _check_resolution(gate, scores, min_size)
-            failures += [f"{name} {cause}" for cause in causes]
+            causes += _check_means(gate, scores, sign, min_size, len(metrics))
         elif any(any(_check_means(gate, scores, s, min_size, len(metrics))) for s in (1, -1)):
-            failures.append(f'{name} may have changed; set metric_goals.{name} to "min" or "max"')
+            causes.append(f'may have changed; set metric_goals.{name} to "min" or "max"')
+        if causes and is_noised:
+            causes[:0] = _check_resolution(gate, scores, min_size)
+        failures += [f"{name} {cause}" for cause in causes]
     shares = {group.name: group.fleet_share for group in evaluation.underrepresented_groups or ()}
     # Each other cause is more specific than that a group lacks a test.
     return failures or [
@@ -170,6 +180,19 @@ def list_score_shortages(
     return shortages
 
 
+def _is_reported(scores: MetricScores, device_count: int) -> bool:
+    counts = scores.counts[ALL_DEVICES]
+    if counts.noise_deviation:
+        return scores.overall is not None or counts.absent_count < device_count - _get_noise(counts)
+    unscored_count = min(scores.candidate_invalid_count, scores.baseline_invalid_count)
+    return counts.invalid_count > 0 or unscored_count < device_count
+
+
+def _get_noise(counts: GroupCounts) -> float:
+    """Return the largest count that the key holders' noise explains."""
+    return _FAILURE_STANDARD_DEVIATIONS * (counts.noise_deviation or 0.0)
+
+
 def _list_signs(config: JobConfig, metric: str) -> list[int]:
     if sign := config.metric_signs.get(metric):
         return [sign]
@@ -190,7 +213,7 @@ def _check_coverage(
         valid_count = counts.scored_count - counts.baseline_failure_count
         if counts.invited_count < min_size:
             continue
-        if counts.absent_count and report_count < config.min_metric_group_size:
+        if counts.absent_count and report_count < config.min_metric_group_size + _get_noise(counts):
             # An older app may lack the metric. `list_score_shortages` then requires another one.
             # The devices that have it still need a test if they alone are a large group.
             metric_share = report_count / (report_count + counts.absent_count)
@@ -206,6 +229,11 @@ def _check_coverage(
             )
         elif name in published or tested_signs.issuperset(signs):
             continue
+        elif counts.noise_deviation:
+            yield (
+                f"has too few valid values{scope} for the key holders' noise; "
+                "raise cohort_size or min_locale_share"
+            )
         elif valid_count < config.min_metric_group_size:
             yield (
                 f"has valid values on {valid_count} devices{scope}, fewer than "
@@ -227,30 +255,53 @@ def _compute_min_size(share: float, invited_count: int) -> float:
     return min(_SHARE_MARGIN * expected_count, low_count)
 
 
-def _check_failure_counts(scores: MetricScores, min_size: float) -> Iterator[str]:
+def _count_compared_devices(counts: GroupCounts) -> int:
+    """Omit those that may have been interrupted, which show no failure of either model."""
+    interrupted_count = counts.baseline_failure_count - (counts.measured_failure_count or 0)
+    return max(1, counts.scored_count + counts.candidate_failure_count - interrupted_count)
+
+
+def _check_failure_counts(gate: Gate, scores: MetricScores, min_size: float) -> Iterator[str]:
     overall = scores.counts[ALL_DEVICES]
     # Failures that are independent of the model are equally frequent for both.
-    random_count = min(overall.candidate_failure_count, overall.baseline_failure_count)
-    random_rate = min(random_count / max(1, overall.scored_count), _MAX_RANDOM_FAILURE_RATE)
+    random_count = min(overall.candidate_failure_count, overall.measured_failure_count or 0)
+    random_rate = min(random_count / _count_compared_devices(overall), _MAX_RANDOM_FAILURE_RATE)
     for name, counts in scores.counts.items():
-        added_count = counts.candidate_failure_count - counts.baseline_failure_count
-        device_count = counts.scored_count + counts.candidate_failure_count
+        if counts.invited_count < min_size:
+            continue
+        added_count = counts.candidate_failure_count - (counts.measured_failure_count or 0)
+        device_count, deviation = _count_compared_devices(counts), counts.noise_deviation or 0.0
         factor, scope = (1, "") if counts is overall else (_GROUP_TOLERANCE_FACTOR, f" with {name}")
         limit = max(
             factor * _MAX_ADDED_FAILURE_SHARE * device_count,
-            _FAILURE_STANDARD_DEVIATIONS * math.sqrt(2 * random_rate * device_count),
+            _FAILURE_STANDARD_DEVIATIONS * math.sqrt(2 * random_rate * device_count + deviation**2),
         )
-        if counts.invited_count >= min_size and added_count > limit:
+        max_share = factor * max(gate.tolerance, _MAX_ADDED_FAILURE_SHARE)
+        bound = added_count + _compute_noise_margin(counts, _INTERVAL_TAIL)
+        if added_count > limit:
             yield f"is missing, not finite or out of range on {added_count} more devices{scope}"
-            if counts is overall:
-                return
+        elif deviation and bound > max_share * device_count:
+            yield (
+                f"may be missing, not finite or out of range on over {100 * max_share:g}% of the "
+                f"devices{scope}: the key holders' noise allows {bound:.0f} of {device_count}"
+            )
+        else:
+            continue
+        if counts is overall:
+            return
+
+
+def _compute_noise_margin(counts: GroupCounts, tail_probability: float) -> float:
+    return -NormalDist().inv_cdf(tail_probability) * (counts.noise_deviation or 0.0)
 
 
 def _check_means(
     gate: Gate, scores: MetricScores, sign: int, min_size: float, metric_count: int
 ) -> Iterator[str]:
     if scores.overall is None:
-        yield "has valid values on fewer than min_metric_group_size devices"
+        is_noised = scores.counts[ALL_DEVICES].noise_deviation
+        suffix = ", or on too few for the key holders' noise" if is_noised else ""
+        yield f"has valid values on fewer than min_metric_group_size devices{suffix}"
         return
     alarm_rate = _FALSE_ALARM_RATE / metric_count
     if cause := _check_group(scores.overall, sign, gate.tolerance, _INTERVAL_TAIL, alarm_rate):
@@ -294,6 +345,15 @@ def _check_resolution(gate: Gate, scores: MetricScores, min_size: float) -> Iter
         / (factor * abs(group.baseline.mean))
         for group, factor, miss_rate in tests
         if group and group.difference and group.baseline and group.baseline.mean
+    ]
+    tolerances += [
+        sum(_compute_noise_margin(counts, tail) for tail in (_INTERVAL_TAIL, _POWER_TAIL))
+        / (
+            _count_compared_devices(counts)
+            * (1 if name == ALL_DEVICES else _GROUP_TOLERANCE_FACTOR)
+        )
+        for name, counts in scores.counts.items()
+        if counts.invited_count >= min_size
     ]
     if (tolerance := max(tolerances, default=0.0)) > gate.tolerance:
         remedy = "narrow its range, or gate on other metrics"

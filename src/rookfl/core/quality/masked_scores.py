@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import structs
+from msgspec import UNSET, UnsetType, structs
 from numpy.typing import NDArray
 
 from rookfl.core.config import JobConfig
@@ -35,10 +35,15 @@ from rookfl.tensors import IntVector
 
 Values = NDArray[np.float64]
 
+# A locale with this share of the pool's invitations has the pool's estimates.
+MIN_POOL_SHARE = 0.9
+
 _MOMENT_COUNT = len(MOMENT_FACTORS)
 _FAILURE_SPAN = slice(_MOMENT_COUNT, HIGHER)
-# In standard deviations of the noise: a smaller count of failures is 0, and no sum errs by more.
-_MIN_COUNT, _MAX_ERROR = 4.0, 10.0
+# In standard deviations of the noise: a smaller weight gives no mean, and no sum errs by more.
+_MIN_WEIGHT, _MAX_ERROR = 3.0, 10.0
+# A difference of a worse and a better count has the noise of this many words.
+_NET_COUNT_WORD_COUNT = 3
 # The candidate's value, the baseline's and their difference, as multiples of 1, d and m.
 _COMBINATIONS = (0.5, 0.5, 0.5), (0.5, -0.5, 0.5), (0.0, 1.0, 0.0)
 
@@ -55,30 +60,13 @@ class _Slice(NamedTuple):
     rounding_deviation: float
 
     @property
-    def valid_count(self) -> int:
-        count = len(self.weights)
-        failure_counts = _round_counts(self.words[_FAILURE_SPAN], self.noise_deviation, count)
-        return max(0, count - sum(failure_counts))
+    def scale(self) -> float:
+        """With this factor the reports stand for the invitations, which corrects the dropout."""
+        return self.invited_count / float(self.weights.sum())
 
     @property
-    def effective_count(self) -> float:
-        weights = self.weights
-        return float(weights.sum() ** 2 / (weights @ weights)) * self.valid_count / len(weights)
-
-    def estimate_mean(self, combination: Sequence[float]) -> tuple[float, float]:
-        """Return the mean and its variance, from the sample, the noise and the rounding."""
-        offset, x, y = combination
-        weight, d, m, dd, mm, dm = self.words[:_MOMENT_COUNT] / MOMENT_FACTORS
-        if self.noise_deviation or weight <= 0:
-            weight = self.weights.sum() * self.valid_count / len(self.weights)
-        error = math.hypot(self.noise_deviation, self.rounding_deviation) / weight
-        mean, square = (x * d + y * m) / weight, (x * x * dd + y * y * mm + 2 * x * y * dm) / weight
-        # The squares have an error too, and an interval that it has narrowed would pass a gate.
-        square_error = math.hypot(x * x, y * y, 2 * x * y) * error / MOMENT_FACTORS[-1]
-        variance = max(0.0, square - mean * mean) + square_error
-        degrees_of_freedom = self.effective_count - 1
-        sampling_variance = variance / degrees_of_freedom if degrees_of_freedom > 0 else 1.0
-        return offset + mean, min(1.0, sampling_variance) + (x * x + y * y) * error**2
+    def word_deviation(self) -> float:
+        return math.hypot(self.noise_deviation, self.rounding_deviation)
 
 
 def summarize_masked_scores(
@@ -99,8 +87,8 @@ def summarize_masked_scores(
         invited_counts[index] += stratum.invited_count
         if secure.slice_locales[index] == POOLED_STRATUM != (locale := split_stratum(name)[0]):
             pooled_counts[locale] += stratum.invited_count
-    # A single pooled locale has the pool's estimates.
-    omitted_size = max(pooled_counts.values()) if len(pooled_counts) > 1 else 0
+    max_size = MIN_POOL_SHARE * pooled_counts.total()
+    omitted_size = max((count for count in pooled_counts.values() if count < max_size), default=0)
     weights: list[list[float]] = [[] for _ in invited_counts]
     for entry in entries:
         index = select_slice(secure, entry.pseudonym, entry.stratum)
@@ -108,7 +96,7 @@ def summarize_masked_scores(
     unit, has_baseline = score_plan.unit, len(score_plan.subject_digests) > 1
     deviation = noise.series.total_multiplier * score_plan.max_norm / unit if noise else 0.0
     results = {}
-    for name, metric_range in config.metrics.items():
+    for name in config.metrics:
         start = sorted(config.metrics).index(name) * METRIC_LENGTH
         rows = bodies[:, start : start + METRIC_LENGTH] / unit
         slices = {
@@ -119,13 +107,13 @@ def summarize_masked_scores(
         }
         for item in slices.values():
             _check_slice(item)
-        arguments = metric_range, has_baseline, config.min_metric_group_size, omitted_size
-        scores = results[name] = _summarize_metric(slices, *arguments)
+        arguments = score_plan.metric_ranges[name], has_baseline, omitted_size
+        scores = results[name] = _summarize_metric(config, slices, *arguments)
         if name in score_plan.ratio_offsets:
             groups = {format_group(LOCALE_DIMENSION, key): [item] for key, item in slices.items()}
             means = scores.list_groups() | {ALL_DEVICES: scores.overall}
             paired_counts = {
-                group: tuple(_count_pairs(config, name, parts, means.get(group)))
+                group: _count_pairs(config, name, parts, means.get(group))
                 for group, parts in (groups | {ALL_DEVICES: [*slices.values()]}).items()
             }
             results[name] = structs.replace(scores, paired_counts=paired_counts)
@@ -137,26 +125,34 @@ def list_paired_counts(evaluation: FleetEvaluation) -> paired_scores.GroupCounts
     sums: paired_scores.GroupCounts = {}
     for name, scores in evaluation.metrics.items():
         for group, (*counts, candidate, baseline) in (scores.paired_counts or {}).items():
-            fields = *map(int, counts), candidate, baseline
-            sums.setdefault(group, {})[name] = ScoreCounts._make(fields)
+            deviation = scores.counts[group].noise_deviation
+            # Release 0.6.0 did not store the noise.
+            if not (evaluation.is_private and deviation is UNSET):
+                variance = _NET_COUNT_WORD_COUNT * (deviation or 0.0) ** 2
+                fields = *map(int, counts), candidate, baseline, variance
+                sums.setdefault(group, {})[name] = ScoreCounts._make(fields)
     return sums
 
 
 def _count_pairs(
     config: JobConfig, metric: str, parts: Collection[_Slice], means: GroupScores | None
-) -> ScoreCounts:
-    """As in `compare_scores`, an invalid value is the worst one."""
-    counts, valid_count = _count_devices(parts), sum(part.valid_count for part in parts)
-    words = np.rint(np.sum([part.words[HIGHER:] for part in parts], axis=0)).clip(0, valid_count)
-    failed = counts.candidate_failure_count, counts.baseline_failure_count
-    outcomes = words.reshape(2, 2)[:, :: -config.metric_signs[metric]] + failed
+) -> tuple[float, ...]:
+    """Return the fields of `ScoreCounts` but the last.
+
+    The words do not tell a baseline's invalid value from an interruption, so neither counts.
+    """
+    words = np.sum([part.words for part in parts], axis=0)
+    failure_word, *other_words = words[_FAILURE_SPAN]
+    count = _round_count(sum(len(part.weights) for part in parts) - sum(other_words), parts)
+    outcomes = words[HIGHER:].reshape(2, 2)[:, :: -config.metric_signs[metric]] + (failure_word, 0)
     worst = paired_scores.get_worst_value(config, metric)
-    pair = (means.candidate, means.baseline) if means else (None, None)
-    totals = (
-        (valid_count + other_count) * (estimate.mean if estimate else worst) + own_count * worst
-        for estimate, own_count, other_count in zip(pair, failed, reversed(failed), strict=True)
+    candidate, baseline = (
+        float(np.clip(estimate.mean, *config.metrics[metric])) if estimate else worst
+        for estimate in ((means.candidate, means.baseline) if means else (None, None))
     )
-    return ScoreCounts._make((valid_count + sum(failed), 0, *map(int, outcomes.flat), *totals))
+    failure_count = min(count, _round_count(failure_word, parts))
+    totals = (count - failure_count) * candidate + failure_count * worst, count * baseline
+    return count, 0, *(min(count, _round_count(x, parts)) for x in outcomes.flat), *totals
 
 
 def _check_slice(item: _Slice) -> None:
@@ -171,59 +167,107 @@ def _check_slice(item: _Slice) -> None:
 
 
 def _summarize_metric(
+    config: JobConfig,
     slices: dict[str, _Slice],
     metric_range: tuple[float, float],
     has_baseline: bool,
-    min_size: int,
     omitted_size: int,
 ) -> MetricScores:
-    def score_group(parts: list[_Slice]) -> GroupScores:
+    def score_group(parts: list[_Slice]) -> GroupScores | None:
+        parts = [part for part in parts if len(part.weights)]
+        count = _count_valid_devices(parts)
+        if count < config.min_metric_group_size:
+            return None
         combinations = _COMBINATIONS[: 3 if has_baseline else 1]
-        estimates = (_estimate_group(parts, item, metric_range) for item in combinations)
-        return GroupScores(sum(part.valid_count for part in parts), *estimates)
+        candidate, *others = (_estimate_group(parts, item, metric_range) for item in combinations)
+        return GroupScores(count, candidate, *others) if candidate else None
 
-    parts = [item for item in slices.values() if item.valid_count]
-    counts = {ALL_DEVICES: _count_devices(slices.values())}
-    counts |= {format_group(LOCALE_DIMENSION, k): _count_devices([s]) for k, s in slices.items()}
-    overall = counts[ALL_DEVICES]
-    unscored_count = overall.invalid_count + overall.absent_count
+    groups = {ALL_DEVICES: list(slices.values())}
+    groups |= {format_group(LOCALE_DIMENSION, key): [item] for key, item in slices.items()}
+    counts = {name: _count_devices(config, parts) for name, parts in groups.items()}
+    candidate_word, baseline_word, *other_words = _sum_failure_words(slices.values())
     return MetricScores(
-        score_group(parts) if sum(part.valid_count for part in parts) >= min_size else None,
-        {key: score_group([item]) for key, item in slices.items() if item.valid_count >= min_size},
-        candidate_invalid_count=unscored_count + overall.candidate_failure_count,
-        baseline_invalid_count=has_baseline * (unscored_count + overall.baseline_failure_count),
+        score_group(groups[ALL_DEVICES]),
+        {key: scores for key, item in slices.items() if (scores := score_group([item]))},
+        candidate_invalid_count=_round_count(candidate_word + sum(other_words), slices.values()),
+        baseline_invalid_count=has_baseline
+        * _round_count(baseline_word + sum(other_words), slices.values()),
         counts=counts,
         max_omitted_group_size=omitted_size,
     )
 
 
-def _count_devices(parts: Collection[_Slice]) -> GroupCounts:
+def _sum_failure_words(parts: Collection[_Slice]) -> Values:
+    return sum((part.words[_FAILURE_SPAN] for part in parts), np.zeros(HIGHER - _MOMENT_COUNT))
+
+
+def _round_count(value: float, parts: Collection[_Slice]) -> int:
+    return min(max(0, round(value)), sum(len(part.weights) for part in parts))
+
+
+def _count_valid_devices(parts: Collection[_Slice]) -> int:
     report_count = sum(len(part.weights) for part in parts)
-    words = np.sum([part.words[_FAILURE_SPAN] for part in parts], axis=0)
-    deviation = math.hypot(*(part.noise_deviation for part in parts))
-    candidate_count, baseline_count, *others = _round_counts(words, deviation, report_count)
-    scored_count = max(0, report_count - candidate_count - sum(others))
-    invited_count = sum(part.invited_count for part in parts)
-    return GroupCounts(invited_count, scored_count, candidate_count, baseline_count, *others)
+    return _round_count(report_count - _sum_failure_words(parts).sum(), parts)
 
 
-def _round_counts(words: Values, deviation: float, report_count: int) -> list[int]:
-    """A count within the noise of all reports is all, as for a metric that no device has."""
-    limit = _MIN_COUNT * deviation
-    counts = np.where(words >= report_count - limit, report_count, np.rint(words))
-    return [int(count) for count in np.where(words > limit, counts, 0)]
+def _count_devices(config: JobConfig, parts: Collection[_Slice]) -> GroupCounts:
+    report_count, words = sum(len(part.weights) for part in parts), _sum_failure_words(parts)
+    candidate_count, baseline_count, invalid_count, absent_count = (
+        _round_count(word, parts) for word in words
+    )
+    deviation: float | UnsetType = math.hypot(*(part.noise_deviation for part in parts))
+    return GroupCounts(
+        sum(part.invited_count for part in parts),
+        _round_count(report_count - words.sum() + words[1], parts),
+        candidate_count,
+        baseline_count,
+        invalid_count,
+        absent_count,
+        noise_deviation=deviation if config.privacy else UNSET,
+    )
 
 
 def _estimate_group(
     parts: Sequence[_Slice], combination: Sequence[float], metric_range: tuple[float, float]
-) -> Estimate:
-    """Each part stands for its invitations, which corrects this round's dropout by locale."""
-    shares = np.array([part.invited_count * part.valid_count / len(part.weights) for part in parts])
-    shares /= shares.sum()
-    means, variances = np.transpose([part.estimate_mean(combination) for part in parts])
+) -> Estimate | None:
+    """Divide by the summed weight of the valid values. Return None if the noise can explain it.
+
+    The sums of all parts are added first, because each quotient of noised sums has a bias.
+    """
+    offset, x, y = combination
+    scales = np.array([part.scale for part in parts])
+    weight, d, m = (scales @ [part.words[:3] for part in parts]) / MOMENT_FACTORS[:3]
+    error = math.hypot(*(part.scale * part.word_deviation for part in parts))
+    weight_error = error / MOMENT_FACTORS[0]
+    if weight <= _MIN_WEIGHT * weight_error:
+        return None
+    weight = min(weight, sum(part.invited_count for part in parts))
+    mean = (x * d + y * m) / weight
+    deviations, counts = np.transpose([_estimate_spread(part, x, y) for part in parts])
+    sampling_variance = (scales * deviations) @ (scales * deviations)
+    # The noise of the divisor is in proportion to the mean.
+    noise_variance = (x * x + y * y) * error**2 + (mean * weight_error) ** 2
     minimum, maximum = metric_range
-    mean = float(shares @ means) * (maximum - minimum) + (minimum if combination[0] else 0.0)
-    standard_error = math.sqrt(shares**2 @ variances) * (maximum - minimum)
-    effective_count = 1 / float(shares**2 @ [1 / part.effective_count for part in parts])
+    standard_error = math.sqrt(sampling_variance + noise_variance) / weight * (maximum - minimum)
+    shares = np.array([part.invited_count * bool(n) for part, n in zip(parts, counts, strict=True)])
+    effective_count = shares.sum() ** 2 / (shares**2 @ (1 / np.maximum(counts, 1)) or 1)
     margin = compute_t_quantile(max(1.0, effective_count - 1)) * standard_error
-    return Estimate(mean, mean - margin, mean + margin, standard_error)
+    mean = float(mean) * (maximum - minimum) + (minimum + offset * (maximum - minimum)) * bool(
+        offset
+    )
+    return Estimate(mean, mean - float(margin), mean + float(margin), float(standard_error))
+
+
+def _estimate_spread(part: _Slice, x: float, y: float) -> tuple[float, float]:
+    """Return the sampling error of the part's sum of x d + y m, and its effective device count."""
+    weights, valid_count = part.weights, _count_valid_devices([part])
+    if not valid_count:
+        return 0.0, 0.0
+    count = float(weights.sum() ** 2 / (weights @ weights)) * valid_count / len(weights)
+    weight, d, m, dd, mm, dm = part.words[:_MOMENT_COUNT] / MOMENT_FACTORS
+    weight = min(max(weight, weights.min()), weights.sum())
+    mean, square = (x * d + y * m) / weight, (x * x * dd + y * y * mm + 2 * x * y * dm) / weight
+    # The squares have an error too, and an interval that it has narrowed would pass a gate.
+    square_error = math.hypot(x * x, y * y, 2 * x * y) * part.word_deviation / MOMENT_FACTORS[-1]
+    variance = max(0.0, square - mean * mean) + square_error / weight
+    return weight * math.sqrt(min(1.0, variance / (count - 1)) if count > 1 else 1.0), count

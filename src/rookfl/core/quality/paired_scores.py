@@ -6,6 +6,7 @@ It needs only `ScoreCounts`, which are sums over devices.
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from statistics import NormalDist
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -37,7 +38,7 @@ _MAX_OFFSET_RANGE = 100
 class ScoreCounts(NamedTuple):
     """Of one metric in one group. Worse and better describe the candidate."""
 
-    # The devices with a valid value for either model, and those that are still scoring.
+    # The devices that have compared the models, and those that are still scoring.
     scored_count: int = 0
     pending_count: int = 0
     worse_count: int = 0
@@ -47,6 +48,8 @@ class ScoreCounts(NamedTuple):
     # An invalid value adds the worse end of the metric's range.
     candidate_total: float = 0.0
     reference_total: float = 0.0
+    # Of the key holders' noise in a difference of a worse and a better count.
+    noise_variance: float = 0.0
 
     @property
     def sampled_count(self) -> int:
@@ -55,6 +58,14 @@ class ScoreCounts(NamedTuple):
     @property
     def net_share(self) -> float:
         return (self.much_worse_count - self.much_better_count) / self.scored_count
+
+    def discount_noise(self, significance: float) -> "ScoreCounts":
+        """Lower the worse counts by a margin that the noise exceeds only with `significance`."""
+        margin = math.ceil(-NormalDist().inv_cdf(significance) * math.sqrt(self.noise_variance))
+        return self._replace(
+            worse_count=max(0, self.worse_count - margin),
+            much_worse_count=max(0, self.much_worse_count - margin),
+        )
 
 
 class DeviceReport(Struct, frozen=True, array_like=True):
@@ -97,19 +108,22 @@ def format_pool(group: str) -> str:
 
 
 def compare_scores(config: JobConfig, scores: DeviceScores) -> dict[str, ScoreCounts]:
-    """Return one device's counts. `scores` has the candidate's metrics, then the reference's."""
+    """Return one device's counts. `scores` has the candidate's metrics, then the reference's.
+
+    The reference is scored last, so a device that lacks its value may have been interrupted.
+    """
     counts = {}
-    for metric in config.metric_signs:
+    for metric in config.metric_signs.keys() & scores[1].keys():
         (minimum, maximum), worst = config.metrics[metric], get_worst_value(config, metric)
         values = [metrics.get(metric) for metrics in scores]
-        values = [x if x is not None and minimum <= x <= maximum else None for x in values]
+        values = [x if x is not None and math.isfinite(x) else None for x in values]
         if values == [None, None]:
             continue
         new, old = (math.inf if x is None else compute_level(config, metric, x) for x in values)
         change, limit = new - old, math.log(MIN_RATIO)
         outcomes = change > 0, change < 0, change > limit, change < -limit
-        totals = (worst if x is None else x for x in values)
-        counts[metric] = ScoreCounts._make((1, 0, *map(int, outcomes), *totals))
+        totals = (worst if x is None else min(max(x, minimum), maximum) for x in values)
+        counts[metric] = ScoreCounts._make((1, 0, *map(int, outcomes), *totals, 0.0))
     return counts
 
 
@@ -160,6 +174,7 @@ def find_harmed_groups(config: JobConfig, measured: GroupCounts) -> dict[str, st
     unanimous_count = min(_MIN_UNANIMOUS_COUNT, config.quorum)
 
     def is_harmed(counts: ScoreCounts) -> bool:
+        counts = counts.discount_noise(significance)
         size, worse, better = (
             counts.sampled_count,
             counts.much_worse_count,
@@ -183,12 +198,28 @@ def is_confirmed(metrics: Mapping[str, ScoreCounts]) -> bool:
 
     Any consistent worsening keeps the reference, so that a slow decline accumulates against it.
     """
-    return all(
-        counts.net_share <= _MIN_NET_SHARE
-        and _compute_tail(counts.worse_count, counts.worse_count + counts.better_count, 0.5)
-        > _HOLD_SIGNIFICANCE
-        for counts in metrics.values()
+    return not any(map(_has_worsened, metrics.values()))
+
+
+def has_improved(metrics: Mapping[str, ScoreCounts]) -> bool:
+    """Return whether the reference is consistently worse in some metric, and would hide harm."""
+    return any(
+        _is_mostly_worse(
+            item._replace(worse_count=item.better_count, better_count=item.worse_count)
+        )
+        and not _has_worsened(item)
+        for item in metrics.values()
     )
+
+
+def _has_worsened(counts: ScoreCounts) -> bool:
+    net_share = counts.discount_noise(_HOLD_SIGNIFICANCE).net_share
+    return net_share > _MIN_NET_SHARE or _is_mostly_worse(counts)
+
+
+def _is_mostly_worse(counts: ScoreCounts) -> bool:
+    worse_count = counts.discount_noise(_HOLD_SIGNIFICANCE).worse_count
+    return _compute_tail(worse_count, worse_count + counts.better_count, 0.5) <= _HOLD_SIGNIFICANCE
 
 
 def _add_counts(target: dict[str, ScoreCounts], source: Mapping[str, ScoreCounts]) -> None:

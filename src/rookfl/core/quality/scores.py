@@ -10,7 +10,7 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.quality.gate import run_hidden_group_tests
@@ -57,14 +57,8 @@ class _Sample(NamedTuple):
 
 def encode_scores(config: JobConfig, scores: DeviceScores) -> bytes:
     """Return the values by metric and model, with NaN for one that is missing or out of range."""
-    return np.array(
-        [
-            _encode_value(metrics[name], low, high) if name in metrics else _ABSENT_VALUE
-            for name, (low, high) in sorted(config.metrics.items())
-            for metrics in scores
-        ],
-        "<f8",
-    ).tobytes()
+    rows = [_encode_metric(config, name, scores) for name in sorted(config.metrics)]
+    return np.array(rows, "<f8").tobytes()
 
 
 def summarize_scores(
@@ -76,7 +70,8 @@ def summarize_scores(
     reported = reported.reshape(np.count_nonzero(has_report), len(config.metrics), -1)
     values = np.full((len(reports), *reported.shape[1:]), math.nan)
     values[has_report] = reported
-    weights, min_size = compute_weights(participation), config.min_metric_group_size
+    weights = compute_weights(_omit_interrupted_reports(participation, values))
+    min_size = config.min_metric_group_size
     groups = _list_groups(participation.dimensions)
     max_group_count = _MAX_GROUP_COUNT // len(config.metrics)
     # The pool of locales needs an entry too.
@@ -99,6 +94,28 @@ def summarize_scores(
 
 def compute_t_quantile(degrees_of_freedom: float) -> float:
     return sum(c / degrees_of_freedom**power for power, c in enumerate(_T_QUANTILE_COEFFICIENTS))
+
+
+def _omit_interrupted_reports(participation: Participation, values: Values) -> Participation:
+    """A device that has reported nothing for the last model is represented like a dropout."""
+    is_empty = np.all(np.isnan(values) & ~np.signbit(values), axis=1)
+    is_interrupted = is_empty[:, -1] & ~is_empty[:, 0]
+    fractions = np.where(is_interrupted, math.nan, participation.arrival_fractions)
+    if np.isnan(fractions).all():
+        return participation
+    return participation._replace(arrival_fractions=fractions)
+
+
+def _encode_metric(config: JobConfig, name: str, scores: DeviceScores) -> list[float]:
+    low, high = config.metrics[name]
+    row = [_encode_value(x[name], low, high) if name in x else _ABSENT_VALUE for x in scores]
+    baseline, sign = scores[-1].get(name), config.metric_signs.get(name)
+    if sign and baseline is not None and not math.isnan(row[0]):
+        # A baseline that is better than the range has not failed, and its omission would hide harm.
+        best = high if sign > 0 else low
+        if math.isfinite(baseline) and sign * baseline > sign * best:
+            row[-1] = best
+    return row
 
 
 def _encode_value(value: float | None, low: float, high: float) -> float:
@@ -174,6 +191,7 @@ def _count_devices(sample: _Sample, mask: Mask) -> GroupCounts:
     has_candidate, has_baseline = ~np.isnan(sample.values[mask].T[[0, -1]])
     has_no_value = sample.has_report[mask] & ~has_candidate & ~has_baseline
     is_invalid = np.signbit(sample.values[mask]).any(axis=1)
+    is_measured_failure = has_candidate & ~has_baseline & np.signbit(sample.values[mask, -1])
     return GroupCounts(
         invited_count=len(has_candidate),
         scored_count=int(has_candidate.sum()),
@@ -181,6 +199,7 @@ def _count_devices(sample: _Sample, mask: Mask) -> GroupCounts:
         baseline_failure_count=int((has_candidate & ~has_baseline).sum()),
         invalid_count=int((has_no_value & is_invalid).sum()),
         absent_count=int((has_no_value & ~is_invalid).sum()),
+        measured_failure_count=int(is_measured_failure.sum()) or UNSET,
     )
 
 

@@ -4,6 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping
 
+from msgspec import structs
+
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale
 from rookfl.core.quality.paired_scores import MIN_GROUP_SHARE, compute_level, get_worst_value
@@ -14,7 +16,10 @@ from rookfl.core.records.quality import ALL_DEVICES, LOCALE_DIMENSION, format_gr
 _SUSTAINED_ROUND_COUNT = 3
 # A round is worse beyond either. The second finds a slow decline in a job without checks.
 _MAX_RECENT_INCREASE, _MAX_TOTAL_INCREASE = math.log(1.25), math.log(2)
-_MAX_STEADY_INCREASE = math.log(1.1)
+# A steady version exceeds its predecessor by at most this, and at most this many mean changes.
+_MAX_STEADY_INCREASE, _MAX_STEADY_CHANGE_COUNT = math.log(1.1), 4
+# The weight of a round in `Trend.mean_change`.
+_CHANGE_RATE = 0.15
 # The weight of a round in the recent level, if it is better than that level and if it is worse.
 _IMPROVEMENT_RATE, _WORSENING_RATE = 0.5, 0.2
 # Every transition of a round writes the trends.
@@ -76,8 +81,14 @@ def _advance_trend(trend: Trend | None, version: int, level: float) -> Trend:
         return Trend(level, level, level, version)
     recent, best = trend.recent_level, trend.best_level
     if level > min(recent + _MAX_RECENT_INCREASE, best + _MAX_TOTAL_INCREASE):
-        return Trend(recent, best, level, trend.steady_version, trend.worse_round_count + 1)
+        worse_count = trend.worse_round_count + 1
+        return structs.replace(trend, last_level=level, worse_round_count=worse_count)
     recent += (_IMPROVEMENT_RATE if level < recent else _WORSENING_RATE) * (level - recent)
     # After a fast improvement, the recent level is still worse than the first harmed version.
-    is_steady = level <= trend.last_level + _MAX_STEADY_INCREASE
-    return Trend(recent, min(best, recent), level, version if is_steady else trend.steady_version)
+    change, mean_change = level - trend.last_level, trend.mean_change
+    if mean_change is None:
+        mean_change = _MAX_STEADY_INCREASE / _MAX_STEADY_CHANGE_COUNT
+    is_steady = change <= min(_MAX_STEADY_INCREASE, _MAX_STEADY_CHANGE_COUNT * mean_change)
+    mean_change += _CHANGE_RATE * (min(abs(change), _MAX_STEADY_INCREASE) - mean_change)
+    steady_version = version if is_steady else trend.steady_version
+    return Trend(recent, min(best, recent), level, steady_version, 0, mean_change)

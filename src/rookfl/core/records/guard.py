@@ -13,6 +13,8 @@ class Trend(Struct, frozen=True, array_like=True):
     # The last version that was worse than neither the recent level nor its predecessor.
     steady_version: int
     worse_round_count: int = 0
+    # The moving average of the absolute change between consecutive rounds, once it is measured.
+    mean_change: float | None = None
 
 
 class Rise(Struct, frozen=True):
@@ -59,6 +61,9 @@ class Reference(Struct, frozen=True, array_like=True):
     measured_round: int
     # A check has found a later version worse, and none has confirmed one since.
     is_harmed: bool = False
+    # Set if `version` advanced for one metric's improvement, although it was worse in another: the
+    # last version that was worse in none. A slow decline accumulates against it.
+    anchor_version: int | None = None
 
 
 class Check(Struct, frozen=True):
@@ -73,6 +78,8 @@ class Check(Struct, frozen=True):
     elapsed_round_count: int = 0
     # In a secure job, which samples no device: the evaluation that runs the check, once queued.
     evaluation_id: int = 0
+    # Groups compare the candidate with their `anchor_version`.
+    uses_anchors: bool = False
 
     @property
     def is_sampling(self) -> bool:

@@ -1,5 +1,6 @@
 """The records of evaluations and of the regression guard (docs/experiments.md)."""
 
+import math
 from typing import Literal
 
 import msgspec
@@ -63,6 +64,11 @@ class GroupCounts(Struct, frozen=True):
     # Of the reports with no valid value: those with an invalid one, and those without the metric.
     invalid_count: int = 0
     absent_count: int = 0
+    # Of `baseline_failure_count`: the devices known to have measured an invalid value. The baseline
+    # is scored last, so each other one may have been interrupted.
+    measured_failure_count: int | UnsetType = UNSET
+    # In a private secure job: the standard deviation of the noise in each count of failures.
+    noise_deviation: float | UnsetType = UNSET
 
 
 class HiddenGroupTest(Struct, frozen=True):
@@ -95,6 +101,12 @@ class MetricScores(Struct, frozen=True):
 
     # In the regression guard's evaluation: the fields of `ScoreCounts`, by the keys of `counts`.
     paired_counts: dict[str, tuple[float, ...]] | UnsetType = UNSET
+
+    @property
+    def invalid_count_margin(self) -> int:
+        """Half of the 95% interval of each invalid count, which adds three noised counts."""
+        counts = self.counts.get(ALL_DEVICES)
+        return math.ceil(2 * math.sqrt(3) * (counts.noise_deviation or 0.0)) if counts else 0
 
     def list_groups(self) -> dict[str, GroupScores]:
         """Return the locales and the other groups, by their keys in `counts`."""

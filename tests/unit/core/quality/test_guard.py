@@ -249,6 +249,70 @@ def test_false_reports_of_a_rare_locale_are_no_regression():
     assert_healthy(run_fleet([Cell("en", 990), Cell("xx", 10, harm=100)]))
 
 
+def test_improvement_beyond_the_range_is_no_regression():
+    settings = {"metrics": {"loss": (3, 12)}}
+    cells = [Cell("en", 90, 5), Cell("de", 60, 3.4)]
+    job = run_fleet(cells, settings=settings, sigma=0.03, get_factor=lambda version: 0.99**version)
+    assert_healthy(job)
+
+
+def create_two_metric_devices(job, get_loss, get_error, count=150, **fields):
+    def score(level, version):
+        return {"loss": level * get_loss(version), "error": level * get_error(version)}
+
+    levels = (job.generator.lognormvariate(0, 0.05) for _ in range(count))
+    return [Device("en/0", functools.partial(score, level), **fields) for level in levels]
+
+
+TWO_METRICS = {
+    "metrics": {"loss": (0, 100), "error": (0, 10)},
+    "metric_goals": {"error": "min"},
+    "retention": RetentionConfig(4, 0),
+}
+
+
+@pytest.mark.parametrize(("harmed_count", "group"), [(300, None), (20, "app_version=2")])
+def test_slight_decline_of_another_metric_hides_no_harm(harmed_count, group):
+    """The untrained model is worse than the harmed one. No mean shows harm to 20 devices."""
+    job = GuardedJob(300, **TWO_METRICS)
+
+    def get_devices(_):
+        def create(count, harm, app_version):
+            return create_two_metric_devices(
+                job,
+                lambda v: max(3, 6.9 - 0.39 * v) * (harm if v >= ONSET else 1),
+                lambda v: 0.1 * (1 + 0.0005 * v),
+                count,
+                app_version=app_version,
+            )
+
+        return create(harmed_count, 2, "2") + create(300 - harmed_count, 1, "1")
+
+    job.run_until(ONSET + PERIODIC_DELAY, get_devices)
+    assert_paused(job, group)
+    assert job.job.regression.last_good_version >= 19
+
+
+def test_slow_decline_accumulates_while_another_metric_improves():
+    job = GuardedJob(150, **TWO_METRICS)
+    functions = (lambda v: 5 * 0.998**v), (lambda v: 0.1 * 1.006**v)
+    regression = job.run_until(110, lambda _: create_two_metric_devices(job, *functions))
+    assert (regression.metric, regression.last_good_version) == ("error", 0)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_last_good_version_omits_the_first_harmful_round(seed):
+    """The harm grows with each round, and the first costs 6% of the accuracy."""
+
+    def get_factor(version):
+        gain = 1 - 0.5 * 0.93**version
+        return gain * (1 if version < ONSET else 0.94 * 0.6 ** (version - ONSET))
+
+    cells = [Cell("en", 1000, 0.5)]
+    job = run_fleet(cells, seed, metric="accuracy", sigma=0.2, get_factor=get_factor)
+    assert job.job.regression.last_good_version == ONSET - 1
+
+
 def test_goals_give_the_direction():
     settings = {"metrics": {"score": (0, 100)}, "metric_goals": {"score": "max"}}
     options = {"settings": settings, "metric": "score"}

@@ -131,12 +131,25 @@ def test_gate_refuses_if_the_holders_minimum_pools_a_large_locale():
     assert list_gate_failures(Gate(min_locale_share=0.2), evaluation, CONFIG) == []
 
 
+@pytest.mark.parametrize("counts", [{"en": 500}, {"en": 1500, "de": 450}])
+def test_few_devices_of_another_locale_do_not_fail_the_gate(counts):
+    generator = np.random.default_rng(9)
+    for change, is_refused in (0.05, False), (-0.05, True):
+        devices = draw_devices(generator, {"sw": 0.05}, counts["en"] // 50)
+        for locale, count in counts.items():
+            devices += draw_devices(generator, {locale: change if locale == "en" else 0.2}, count)
+        failures = list_gate_failures(Gate(), evaluate_masked(CONFIG, devices, generator), CONFIG)
+        assert bool(failures) == is_refused
+        assert all("is worse" in failure for failure in failures)
+
+
 @pytest.mark.parametrize("metric", ["accuracy", "loss"])
 def test_check_has_the_counts_of_the_plain_guard(metric):
     config = convert_job_config({"secure_aggregation": {}})
     generator = np.random.default_rng(6)
-    values = generator.choice([0, 0.01, 0.2, 0.25, 0.9, math.nan], (600, 2))
-    devices = [("en", [{metric: a}, {metric: b}]) for a, b in values]
+    values = generator.choice([0, 0.009, 0.2, 0.25, 0.9, math.nan], (600, 2))
+    # Masked words do not tell a baseline's invalid value from a missing one.
+    devices = [("en", [{metric: a}, {} if math.isnan(b) else {metric: b}]) for a, b in values]
     reports = [DeviceReport(("all",), compare_scores(config, scores)) for _, scores in devices]
 
     evaluation = evaluate_masked(config, devices, generator, is_check=True)
