@@ -9,7 +9,7 @@ from msgspec import structs
 from rookfl.core.devices.locales import get_specificity, list_language_ranges
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_conditions, list_routed_jobs
-from rookfl.core.settings.targeting import TargetingConfig, is_targeted
+from rookfl.core.settings.targeting import DeviceProfile, TargetingConfig, is_targeted
 from rookfl.protocol.device import MASKED_ENCODINGS, CheckIn
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
@@ -122,6 +122,12 @@ def check_route(snapshot: Snapshot, entry_id: str, device_id: str, request: Chec
     """A device of an unreadable job must not train its entry job meanwhile."""
     if job_id := find_unreadable_route(snapshot, entry_id, device_id, request):
         raise UnavailableError(f"job {job_id!r} is blocked: {snapshot.unreadable_jobs[job_id]}")
+
+
+def get_release_profile(request: CheckIn) -> DeviceProfile:
+    """Return what the device declares when it reads a release."""
+    attributes = {k: v for k, v in (request.attributes or {}).items() if v is not None}
+    return DeviceProfile(request.locale, request.app_version, attributes)
 
 
 def matches_check_in(targeting: TargetingConfig, device_id: str, request: CheckIn) -> bool:

@@ -28,6 +28,8 @@ class VersionReference(Settings, frozen=True):
 class EvaluationRequest(Settings, frozen=True):
     candidate: VersionReference
     baseline: VersionReference | None = None
+    # Only the devices that would get the job's next release take part.
+    is_gate: bool | UnsetType = UNSET
 
 
 class EvaluationQuery(Settings, frozen=True):

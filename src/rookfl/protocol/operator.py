@@ -228,6 +228,8 @@ class JobStatus(Struct, frozen=True):
     summary: JobSummary | None = None
     # Only in the reply to a release's dry run: the releases with which its gate needs comparisons.
     gate_baselines: History = ()
+    # Likewise: other jobs' releases take some of its devices, so the comparisons need `is_gate`.
+    has_overriding_releases: bool = False
 
     @property
     def numbering(self) -> VersionNumbering:

@@ -152,6 +152,8 @@ class CheckInService:
         if at_entry.membership:
             round_ = at_entry.membership.round
             return route if round_.evaluation_id and has_work(round_, request) else None
+        if not self.candidates.can_evaluate(entry, device_id, request, names_job=True):
+            return None
         if is_outside_sample(entry, job, self._list_routed_jobs(entry_id), device_id, request):
             return None
         routed = Target(entry_id, job_id, device_id, request)
@@ -291,6 +293,8 @@ class CheckInService:
                 self._record_slot(target, job, device)
                 job_key = self._caches.get_job_key(job)
                 is_summed = self._earlier_sums.has_device(job, device_id)
+                names_job = target.entry_id == job.job_id
+                can_evaluate = self.candidates.can_evaluate(job, device_id, request, names_job)
                 # Another job may need the candidate more by the next decision.
                 hold = (
                     None
@@ -298,7 +302,7 @@ class CheckInService:
                     else self._holds.select_long_hold(job.job_id, request)
                 )
                 is_candidate = await self.candidates.hold_candidate(
-                    job, job_key, device_id, request, device, target.route, is_summed, hold
+                    job, job_key, device_id, request, device, target.route, is_summed, can_evaluate, hold
                 )
                 return Pending() if is_candidate else structs.replace(progress, has_waited=True)
             case Action.INVITE:

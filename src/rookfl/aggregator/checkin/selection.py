@@ -17,13 +17,14 @@ from rookfl.core.records import rounds
 from rookfl.core.rounds import steering
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.pipeline import get_selection_purpose
+from rookfl.core.rounds.release_recipients import Recipients
 from rookfl.core.rounds.routed_evaluations import (
     compute_slot_delay,
     get_max_period,
     has_finished_slots,
 )
 from rookfl.node.peers.selection import GetCandidates
-from rookfl.node.routing import JobRouter
+from rookfl.node.routing import JobRouter, get_release_profile
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS, CheckIn
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
@@ -54,6 +55,8 @@ class CandidateService:
         self._overloaded_until = 0.0
         # The jobs whose pools may have candidates. It is a dictionary for its order.
         self._waiting_job_ids: dict[str, None] = {}
+        # By the ID of a job whose next evaluation is a gate's, until any job changes.
+        self._recipients: dict[str, Recipients] = {}
         view.events.job_listeners.append(self._update_pool)
         view.events.listeners.append(self._update_heartbeat)
 
@@ -125,6 +128,15 @@ class CandidateService:
         counted_at = first.next_time + rounds.get_allowance_seconds(job.config)
         return counted_at - self._view.clock.get_time()
 
+    def can_evaluate(self, job: Job, device_id: str, request: CheckIn, names_job: bool) -> bool:
+        """Return whether the device may take part in the next evaluation of `job`."""
+        if not (request.can_evaluate and job.next_evaluation and job.next_evaluation.is_gate):
+            return request.can_evaluate
+        if job.job_id not in self._recipients:
+            self._recipients[job.job_id] = Recipients(self._view.snapshot.jobs, job)
+        profile = get_release_profile(request)
+        return not self._recipients[job.job_id].has_other_release(device_id, profile, names_job)
+
     def withdraw_candidate(self, job: Job, job_key: bytes, device_id: str) -> None:
         if pool := self._pools.get(job.job_id):
             pool.withdraw_candidate(job.compute_pseudonym(job_key, pool.round_id, device_id))
@@ -144,6 +156,7 @@ class CandidateService:
         device: DeviceState,
         route: Route | None,
         is_summed: bool,
+        can_evaluate: bool,
         long_hold: SharedTimeout | None = None,
     ) -> bool:
         """Wait while the device is a candidate. Return True if it still is one after the hold."""
@@ -165,7 +178,7 @@ class CandidateService:
             pseudonym,
             profile,
             device.delay_seconds,
-            request.can_evaluate,
+            can_evaluate,
             member_round_id,
             long_hold,
         ):
@@ -206,6 +219,7 @@ class CandidateService:
         return self._view.clock.get_time() > due_at + self._view.timeout_seconds
 
     def _update_pool(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        self._recipients.clear()
         round_id = job.next_round_id if job else None
         is_retargeted = bool(
             before and job and get_selection_purpose(before) != get_selection_purpose(job)

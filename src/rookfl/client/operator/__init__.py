@@ -9,7 +9,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import aiohttp
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.client.http.failover import (
     format_job_path,
@@ -169,7 +169,9 @@ class OperatorClient(VersionMethods, AdministrationMethods):
                 replaced = structs.replace(baseline, is_quantized=bool(release.quantized_file))
                 pairs.insert(0, (structs.replace(candidate, is_quantized=True), replaced))
             for models in pairs:
-                evaluation_id = (await self.start_evaluation(job.job_id, *models)).evaluation_id
+                comparison = EvaluationRequest(*models, job.has_overriding_releases or UNSET)
+                path = format_job_path(EVALUATIONS_PATH, job.job_id)
+                evaluation_id = (await self._post_evaluation(path, comparison)).evaluation_id
                 await self.wait_for_evaluation(job.job_id, evaluation_id)
         return evaluation_id
 

@@ -8,6 +8,7 @@ from rookfl.coordinator.releases.artifacts import store_quantized_copy
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation, describe_version
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_recipients import compute_recipients_digest
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation
@@ -35,7 +36,7 @@ class EvaluationCommands:
         baseline = await self._resolve_model(job, request.baseline) if request.baseline else None
 
         def change(job: Job) -> Job:
-            return add_evaluation(job, candidate, baseline, self._view.get_unix_time(), key)
+            return add_evaluation(job, candidate, baseline, self._view.get_unix_time(), key, is_gate=bool(request.is_gate), recipients_digest=compute_recipients_digest(self._view.snapshot.jobs, job))
 
         description = f"evaluating {candidate}" + (f" against {baseline}" if baseline else "")
         await self._commands.commit_change(job_id, command, description, change)

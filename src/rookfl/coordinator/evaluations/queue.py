@@ -1,6 +1,6 @@
 """Changes to a job's pending evaluations. No I/O and no clock."""
 
-from msgspec import structs
+from msgspec import UNSET, UnsetType, structs
 
 from rookfl.core.devices.selection import Cohort
 from rookfl.core.quality.groups import decode_dimensions
@@ -22,6 +22,9 @@ def add_evaluation(
     baseline: EvaluatedModel | None,
     unix_time: float,
     idempotency_key: str | None = None,
+    *,
+    is_gate: bool = False,
+    recipients_digest: str | UnsetType = UNSET,
 ) -> Job:
     """Queue an evaluation, whose ID is the new `evaluation_count`. Raises `RefusalError`."""
     if job.state == "stopped":
@@ -38,7 +41,7 @@ def add_evaluation(
             raise RefusalError(ErrorCode.INVALID_REQUEST, f"job {job.job_id!r} {reason}")
     count = job.evaluation_count + 1
     evaluation = FleetEvaluation(
-        count, candidate, baseline, requested_unix_time=unix_time, idempotency_key=idempotency_key
+        count, candidate, baseline, requested_unix_time=unix_time, idempotency_key=idempotency_key, is_gate=is_gate or UNSET, recipients_digest=recipients_digest
     )
     evaluations = (*job.pending_evaluations, evaluation)
     return structs.replace(job, pending_evaluations=evaluations, evaluation_count=count)

@@ -9,8 +9,9 @@ from rookfl.coordinator.leader.fleet_collector import FleetCollector
 from rookfl.core.devices.selection import Candidate, format_stratum
 from rookfl.core.quality import fleet_sample
 from rookfl.core.quality.fleet_sample import SampledDevice
-from rookfl.core.records.quality import UNCOUNTED_GROUP, FleetGroup
+from rookfl.core.records.quality import OTHER_ROUTE_CAUSE, UNCOUNTED_GROUP, FleetGroup
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_recipients import Recipients
 from rookfl.core.rounds.routed_evaluations import has_conditions, list_routed_jobs
 from rookfl.core.settings.targeting import TargetingConfig, compute_percentile
 from rookfl.node import routing
@@ -50,27 +51,33 @@ def describe_fleet(
     for routed in routed_jobs:
         router.update_routes(routed.job_id, None, routed)
     devices, is_overridden = [], routing.create_override_filter(jobs.values(), job)
+    recipients, is_gate = Recipients(jobs, job), job.next_evaluation and job.next_evaluation.is_gate
     for rank, item, weight in _merge_entry_sample(job, check_ins, entry_check_ins or {}):
         # The summary has no device IDs. Arms are random, so any other random string serves as one.
         device_id, request, routed = str(rank), item.request, job
+        declared = routing.get_release_profile(request)
+        has_other_release = recipients.has_other_release(device_id, declared, item.names_job)
+        has_other_route = not item.names_job and is_overridden(device_id, request)
+        if has_other_release and (is_gate or has_other_route):
+            continue
         if item.names_job:
             routed = jobs[router.route_check_in(job.job_id, device_id, request)[0]]
-        elif is_overridden(device_id, request):
-            continue
         is_outside = routing.is_outside_sample(job, routed, routed_jobs, device_id, request)
         if is_outside and not routed.is_secure and routing.is_same_experiment(job, routed):
             # No device of that arm evaluates, so only the job's own arm can represent it.
             routed = _find_job_in_arm(job, routed_jobs, device_id, request)
         can_send = not job.is_secure or MASKED_SCORES_ENCODING in request.encodings
         cause = None if request.can_evaluate and can_send else fleet_sample.OLD_APP_CAUSE
-        if routed.is_secure and routed.job_id != job.job_id:
+        if has_other_route:
+            cause = OTHER_ROUTE_CAUSE
+        elif routed.is_secure and routed.job_id != job.job_id:
             cause = fleet_sample.SECURE_JOB_CAUSE
         elif not routing.matches_conditions(routed, request):
             cause = fleet_sample.TARGETING_CAUSE
         values = map((request.attributes or {}).get, job.config.stratum_attributes)
         stratum = format_stratum(request.locale, request.link_class, values)
         profile = Candidate(stratum, False, request.app_version, routed.job_id)
-        devices.append(SampledDevice(profile, cause, weight))
+        devices.append(SampledDevice(profile, cause, weight, has_other_release))
     return devices
 
 

@@ -20,8 +20,10 @@ from rookfl.coordinator.releases.artifacts import (
 )
 from rookfl.coordinator.releases.fallbacks import READ_TIMEOUT_SECONDS, FallbackChecker
 from rookfl.coordinator.releases.gate import (
-    SEARCHED_EVALUATION_COUNT,
+    apply_release_route,
     check_gate,
+    check_rollout,
+    read_gate_evaluations,
     find_exempt_digests,
     list_baselines,
 )
@@ -47,6 +49,7 @@ from rookfl.core.records.releases import (
 )
 from rookfl.core.rounds.dependencies import is_release_flagged, list_entry_ids
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_recipients import list_overriding_releases
 from rookfl.core.rounds.release_routes import (
     assign_route,
     find_withdrawal_conflict,
@@ -86,7 +89,7 @@ class ReleaseCommands:
 
     async def release_version(
         self, job_id: str, key: str, request: NewRelease, operator: str
-    ) -> dict[str, History] | None:
+    ) -> dict[str, History | bool] | None:
         """A dry run returns the `gate_baselines` of the job's status."""
         command = identify_command(key, "release", request)
         # After the first attempt took effect, a withdrawal may have let the source be deleted.
@@ -113,8 +116,7 @@ class ReleaseCommands:
         if request.evaluation_id:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
             if len(baselines) > 1 or request.has_quantized_copy:
-                recent_ids = get_retained_ids(job)[::-1][:SEARCHED_EVALUATION_COUNT]
-                recent = await read_evaluations(self._view.store, job, recent_ids)
+                recent = await read_gate_evaluations(self._view.store, job)
         # Devices outside the new release's targeting keep an earlier release.
         completed = get_ranked_releases(job)
         if get_conditions(source.targeting):
@@ -136,7 +138,7 @@ class ReleaseCommands:
             check_release_size(release)
             if evaluation:
                 current_baselines = list_baselines(snapshot.jobs, current, exempt_digests)
-                check_gate(current, release, current_baselines, evaluation, recent)
+                check_gate(snapshot.jobs, current, release, current_baselines, evaluation, recent)
             elif request.skip_gate:
                 self._check_flag(release, "release it through a gate, or release another version")
             replaces_others = bool(list_replaced_releases(snapshot.jobs, current))
@@ -146,7 +148,8 @@ class ReleaseCommands:
         if request.is_dry_run:
             with _refuse_release_errors():
                 change(await self._view.get_job(job_id))
-            return {"gate_baselines": baselines}
+            is_overridden = bool(list_overriding_releases(self._view.snapshot.jobs, job))
+            return {"gate_baselines": baselines, "has_overriding_releases": is_overridden}
         await wait_for_stores(self._view.snapshot, self._transport, job_id, draft)
         description = f"released version {record.version} of job {source.job_id}"
         conditions = registrations if draft.artifacts else None
@@ -154,12 +157,26 @@ class ReleaseCommands:
         return None
 
     async def extend_rollout(self, job_id: str, key: str, request: Rollout, operator: str) -> None:
+        before = await self._view.read_job(job_id)
+        staged, evaluations = releases.get_last_release(get_ranked_releases(before)), []
+        exempt_digests = set[str]()
+        needs_gate = staged.gate and staged.route and request.percentage > staged.percentage
+        if needs_gate:
+            routed = apply_release_route(before, staged)
+            snapshot = self._view.snapshot
+            exempt_digests = await find_exempt_digests(self._replicator, snapshot, routed)
+            evaluations = await read_gate_evaluations(self._view.store, before, staged.evaluation_id)
+
         def change(job: Job) -> History:
+            if job.releases != before.releases:
+                raise UnavailableError(f"the releases of job {job_id!r} changed meanwhile")
             extended = releases.extend_rollout(
                 job.releases, request.release, request.percentage, operator
             )
             remedy = f"withdraw release {request.release}; only a gate can release it again"
             self._check_flag(extended[-1], remedy)
+            if needs_gate:
+                check_rollout(self._view.snapshot.jobs, job, staged, exempt_digests, evaluations)
             return extended
 
         description = f"extended release {request.release} to {request.percentage:g}%"

@@ -19,8 +19,11 @@ from rookfl.core.records.releases import (
     list_pinned_models,
 )
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_recipients import compute_recipients_digest
 from rookfl.core.rounds.release_routes import list_replaced_releases
 from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.storage.etcd.transactions import MetadataStore
+from rookfl.storage.state.evaluations import get_retained_ids, read_evaluations
 from rookfl.storage.state.snapshot import Snapshot
 
 # A comparison that the request does not name must be among this many of the last evaluations.
@@ -60,15 +63,54 @@ def list_baselines(jobs: Mapping[str, Job], job: Job, exempt_digests: Collection
 
     An 8-bit copy is compared with another route's model, because only that job has its copy.
     """
-    replaced = {
-        release.model.digest: structs.replace(release, artifacts=UNSET)
-        for release in list_replaced_releases(jobs, job)
-        if release.model and release.model.digest not in exempt_digests
-    }
-    return (*list_gate_baselines(job.releases, job.targeting), *replaced.values())
+    others = _list_other_baselines(jobs, job, exempt_digests)
+    return (*list_gate_baselines(job.releases, job.targeting), *others)
+
+
+async def read_gate_evaluations(
+    store: MetadataStore, job: Job, evaluation_id: int | None = None
+) -> list[FleetEvaluation]:
+    """Return the last evaluations, and those up to `evaluation_id`, the newest first."""
+    ids = get_retained_ids(job)[::-1]
+    earlier_ids = [item for item in ids if item <= (evaluation_id or 0)]
+    ids_read = {*ids[:SEARCHED_EVALUATION_COUNT], *earlier_ids[:SEARCHED_EVALUATION_COUNT]}
+    return await read_evaluations(store, job, sorted(ids_read, reverse=True))
+
+
+def apply_release_route(job: Job, release: Release) -> Job:
+    """Return `job` with the route that it had when it created `release`."""
+    config = structs.replace(job.config, targeting=release.route or None)
+    return structs.replace(job, config=config, next_config=None)
+
+
+def check_rollout(
+    jobs: Mapping[str, Job],
+    job: Job,
+    release: Release,
+    exempt_digests: Collection[str],
+    evaluations: list[FleetEvaluation],
+) -> None:
+    """A staged routed release may replace releases of other jobs that are newer than its gate."""
+    assert release.gate
+    baselines = _list_other_baselines(jobs, apply_release_route(job, release), exempt_digests)
+    for comparison in _list_comparisons(release, baselines):
+        has_passed = any(
+            _has_compared(job, item, comparison)
+            and item.state == "completed"
+            and not list_gate_failures(release.gate, item, job.config)
+            for item in evaluations
+        )
+        if not (has_passed or comparison.baseline.has_same_files(release)):
+            raise RefusalError(
+                ErrorCode.GATE_FAILED,
+                f"release {release.number} would replace {describe_release(comparison.baseline)} "
+                f"of another job, and no comparison of {comparison.candidate_name} with it has "
+                "passed; run one with `rookfl evaluation start`, or withdraw the release",
+            )
 
 
 def check_gate(
+    jobs: Mapping[str, Job],
     job: Job,
     release: Release,
     baselines: History,
@@ -82,7 +124,8 @@ def check_gate(
     """
     assert release.gate
     first, *others = _list_comparisons(release, baselines)
-    _check_evaluation(job, release.gate, evaluation, first)
+    digest = compute_recipients_digest(jobs, job)
+    _check_evaluation(job, release.gate, evaluation, first, digest)
     for comparison in others:
         if not (matches := [item for item in recent if _has_compared(job, item, comparison)]):
             raise RefusalError(
@@ -91,7 +134,18 @@ def check_gate(
                 f"{comparison.candidate_name} with {describe_release(comparison.baseline)}",
             )
         match = max(matches, key=lambda item: item.state == "completed")
-        _check_evaluation(job, release.gate, match, comparison)
+        _check_evaluation(job, release.gate, match, comparison, digest)
+
+
+def _list_other_baselines(
+    jobs: Mapping[str, Job], job: Job, exempt_digests: Collection[str]
+) -> History:
+    replaced = {
+        release.model.digest: structs.replace(release, artifacts=UNSET)
+        for release in list_replaced_releases(jobs, job)
+        if release.model and release.model.digest not in exempt_digests
+    }
+    return tuple(replaced.values())
 
 
 def _list_comparisons(release: Release, baselines: History) -> list[_Comparison]:
@@ -119,15 +173,20 @@ def _has_compared(job: Job, evaluation: FleetEvaluation, comparison: _Comparison
 
 
 def _check_evaluation(
-    job: Job, gate: Gate, evaluation: FleetEvaluation, comparison: _Comparison
+    job: Job, gate: Gate, evaluation: FleetEvaluation, comparison: _Comparison, recipients_digest: str
 ) -> None:
     if not _has_compared(job, evaluation, comparison):
         version, job_id = get_gate_baseline(job.job_id, comparison.baseline)
         failures = [f"it did not compare {comparison.candidate_name} with {job_id}:{version}"]
     elif evaluation.state != "completed":
         failures = [f"it is {evaluation.state}", *filter(None, [evaluation.failure_reason])]
-    elif evaluation.underrepresented_groups is UNSET:
-        failures = ["release 0.5.0 or earlier ran it, and may have omitted devices; repeat it"]
+    elif evaluation.recipients_digest is UNSET or evaluation.underrepresented_groups is UNSET:
+        failures = ["release 0.6.0 or earlier ran it, and may have omitted devices; repeat it"]
+    elif evaluation.recipients_digest != recipients_digest:
+        failures = [
+            "the job's targeting or another job's release has changed since, so other devices "
+            "would get the model; repeat it"
+        ]
     else:
         failures = list_gate_failures(gate, evaluation, job.config)
     if failures:

@@ -14,7 +14,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.quality.groups import create_columns
 from rookfl.core.records.evaluation import POOLED_STRATUM
-from rookfl.core.records.quality import JOB_DIMENSION, OMITTED_DIMENSION, FleetGroup, format_group
+from rookfl.core.records.quality import JOB_DIMENSION, OMITTED_DIMENSION, OTHER_RELEASE_GROUP, FleetGroup, format_group
 
 # The standard error of a 5% share is then 0.7 percentage points.
 SAMPLE_SIZE = 1024
@@ -38,6 +38,8 @@ class SampledDevice(Struct, frozen=True):
     omission_cause: str | None = None
     # Proportional to the inverse of its sampling rate.
     weight: float = 1.0
+    # It would not get a release of the evaluating job.
+    has_other_release: bool = False
 
 
 def select_lowest_ranks(sample: Mapping[int, Value], count: int = SAMPLE_SIZE) -> dict[int, Value]:
@@ -65,6 +67,8 @@ def list_underrepresented_groups(
         name = format_group(OMITTED_DIMENSION, ",".join(sorted(set(causes))))
         omitted_weight = sum(device.weight for device in sample if device.omission_cause)
         groups.append(FleetGroup(name, omitted_weight / total_weight, 0))
+    if other_weight := sum(device.weight for device in sample if device.has_other_release):
+        groups.append(FleetGroup(OTHER_RELEASE_GROUP, other_weight / total_weight, 0))
     invited_columns = create_columns(config, job_id, members)
     profiles = [device.profile for device in sample]
     for dimension, column in create_columns(config, job_id, profiles).items() if sample else ():

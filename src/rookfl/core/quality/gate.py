@@ -9,6 +9,8 @@ from msgspec import UNSET
 from rookfl.core.config import JobConfig
 from rookfl.core.records.quality import (
     ALL_DEVICES,
+    OTHER_RELEASE_GROUP,
+    OTHER_ROUTE_CAUSE,
     UNCOUNTED_GROUP,
     Estimate,
     FleetEvaluation,
@@ -145,8 +147,7 @@ def list_missing_groups(gate: Gate, evaluation: FleetEvaluation) -> list[str]:
     invited_count = next(iter(evaluation.metrics.values())).counts[ALL_DEVICES].invited_count
     min_size = max(1, _compute_min_size(gate.min_locale_share, invited_count))
     return [
-        f"{group.name} has {group.fleet_share:.1%} of the fleet, but {group.invited_count} of "
-        f"{invited_count} invitations; let those devices evaluate, or raise min_locale_share"
+        _describe_missing_group(group, invited_count)
         for group in evaluation.underrepresented_groups
         if group.fleet_share >= gate.min_locale_share
         and group.invited_count < min_size
@@ -178,6 +179,21 @@ def list_score_shortages(
                 f"{name} scored the candidate"
             )
     return shortages
+
+
+def _describe_missing_group(group: FleetGroup, invited_count: int) -> str:
+    if group.name == OTHER_RELEASE_GROUP:
+        return (
+            f"{group.fleet_share:.1%} of the evaluating devices get another job's releases; "
+            "a release needs the comparisons that --gate starts, which omit them"
+        )
+    remedy = "let those devices evaluate"
+    if OTHER_ROUTE_CAUSE in group.name:
+        remedy = "first release a model to all devices of the job with the more specific locale"
+    return (
+        f"{group.name} has {group.fleet_share:.1%} of the fleet, but {group.invited_count} of "
+        f"{invited_count} invitations; {remedy}, or raise min_locale_share"
+    )
 
 
 def _is_reported(scores: MetricScores, device_count: int) -> bool:

@@ -20,6 +20,10 @@ JOB_DIMENSION = "job"
 OMITTED_DIMENSION = "omitted"
 # It has the `fleet_share` 1, and shows that the sample of the fleet was incomplete.
 UNCOUNTED_GROUP = f"{OMITTED_DIMENSION}=unknown"
+# The devices that a routed job's evaluation cannot invite, although they would get its release.
+OTHER_ROUTE_CAUSE = "more_specific_job"
+# The devices that an evaluation could invite, although they would not get its job's release.
+OTHER_RELEASE_GROUP = "release=other_job"
 
 
 class EvaluatedModel(Struct, frozen=True):
@@ -143,6 +147,10 @@ class FleetEvaluation(ExtensibleRecord, frozen=True):
     underrepresented_groups: list[FleetGroup] | UnsetType = UNSET
     # The regression guard of a secure job has requested it.
     is_check: bool | UnsetType = UNSET
+    # It omits the devices that would keep another job's release.
+    is_gate: bool | UnsetType = UNSET
+    # From `compute_recipients_digest`, at the request. Unset before format 7.
+    recipients_digest: str | UnsetType = UNSET
 
     @property
     def models(self) -> list[EvaluatedModel]:

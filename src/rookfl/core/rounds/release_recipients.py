@@ -1,0 +1,78 @@
+"""The devices that a job's next release would reach, which its gate must cover."""
+
+import hashlib
+from collections.abc import Mapping
+
+import msgspec
+from msgspec import UNSET, structs
+
+from rookfl.core.legacy.stored_releases import get_ranked_releases
+from rookfl.core.records.releases import (
+    Release,
+    ReleasedModel,
+    get_last_release,
+    list_reachable_releases,
+)
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_routes import assign_route, route_release
+from rookfl.core.settings.targeting import (
+    DeviceProfile,
+    TargetingConfig,
+    are_disjoint,
+    covers_targeting,
+    get_conditions,
+)
+
+
+class Recipients:
+    """Routes reads as if `job` had just released a model to all of its devices."""
+
+    def __init__(self, jobs: Mapping[str, Job], job: Job) -> None:
+        draft = Release(
+            get_last_release(job.releases).number + 1,
+            ReleasedModel(job.job_id, 0, "", 0),
+            targeting=get_conditions(job.targeting) or UNSET,
+        )
+        self._job = structs.replace(job, releases=(assign_route(jobs, job, draft, 0.0),))
+        self._jobs = {key: item for key, item in jobs.items() if item.releases}
+        self._jobs[job.job_id] = self._job
+        entry_id = job.targeting.entry_job if job.targeting else None
+        self._entry = jobs.get(entry_id or "", self._job)
+
+    def has_other_release(self, device_id: str, profile: DeviceProfile, names_job: bool) -> bool:
+        """Return whether the device would still get the release of another routed job."""
+        named = self._job if names_job else self._entry
+        job_id = route_release(named, self._jobs.values(), device_id, 0, profile).job_id
+        return job_id not in (self._job.job_id, named.job_id)
+
+
+def list_overriding_releases(jobs: Mapping[str, Job], job: Job) -> list[Release]:
+    """Return the other jobs' releases that may take devices from the next one of `job`."""
+    own = job.targeting or TargetingConfig()
+
+    def is_overriding(route: TargetingConfig) -> bool:
+        if route.entry_job == job.job_id:
+            return True
+        is_narrower = any(
+            covers_targeting(TargetingConfig(locales=own.locales), TargetingConfig(locales=(item,)))
+            for item in {*(route.locales or ())} - {*(own.locales or ())}
+        )
+        return route.entry_job == own.entry_job and is_narrower and not are_disjoint(route, own)
+
+    return [
+        release
+        for other in jobs.values()
+        if other.job_id != job.job_id
+        for release in list_reachable_releases(get_ranked_releases(other))
+        if release.route and is_overriding(release.route)
+    ]
+
+
+def compute_recipients_digest(jobs: Mapping[str, Job], job: Job) -> str:
+    """The digest changes whenever a release of `job` could reach other devices than before."""
+    scopes = {
+        msgspec.json.encode((item.route, item.targeting or None, item.percentage), order="sorted")
+        for item in list_overriding_releases(jobs, job)
+    }
+    content = b"".join([msgspec.json.encode(job.targeting, order="sorted"), *sorted(scopes)])
+    return hashlib.sha256(content).hexdigest()[:16]
