@@ -54,3 +54,32 @@ control cohort that scores the baseline alone could show more, at twice the invi
 
 Refusing every such job would also refuse equal models. The metric is tested in both directions instead,
 so the operator is asked for its goal only when it may have changed.
+
+## Interruptions
+
+A device scores the candidate first. If it stops being idle during the baseline, it uploads `{}` for that, exactly as after an exception. With the brief's dropout, a quarter of the reports are such, and
+[they cancelled the candidate's failures](bugs/interruptions-hide-harm.md). The counts cannot tell 2% of random exceptions beside 18% of interruptions from 2% of crashes of the candidate beside 20%.
+
+| Option, compared by calculation | Result |
+|---|---|
+| Clients abort if the baseline is declined | Installed apps do not. |
+| Excuse failures up to the random rate of 2% | Under interruptions a candidate could fail on 3.2% of 4,000 devices, or 7% of 240, where the limit is 1%. |
+| Half of the devices score the baseline first | It identifies both rates, with half of the evidence. A masked attempt fixes the order for all devices, so secure jobs would still need another rule. |
+| **A missing baseline is no evidence** | Chosen. Interruptions then act exactly like dropout. An app that raises at random on over 1% of its calls gets refusals, which are safe. |
+
+## The fleet is the release's recipients
+
+Training and releases have different routes, and the gate used the first. `Recipients` now asks `route_release` as if the release existed.
+
+| Devices | Now |
+|---|---|
+| They would keep another job's release | A gate's comparison (`is_gate`) does not invite them. Any other evaluation still does, and no release can use it if they are 5% of the fleet. |
+| They would get the release, but train a more specific job | They count as omitted, and the gate refuses. |
+
+Inviting the second kind was not built. One way is the precedence that a finished job has, but that takes the devices from their own job's open round, and could let a secure job's devices score unmasked.
+The other repeats the entry job's slot arithmetic among sibling routes. A release in the specific job first is what a portfolio needs anyway.
+
+The first plan inferred `is_gate` from the baseline. A plain comparison with version 0 would then have had no devices in a portfolio whose routes all have releases. The client sends the flag only if the dry run asks for it,
+so an old coordinator in a rolling upgrade refuses it only for such a job.
+
+Each evaluation stores a digest of what decides the recipients: the job's targeting, and the routes of the releases that can take devices from it. A further release on the same route leaves it unchanged.

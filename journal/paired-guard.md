@@ -85,3 +85,16 @@ The nine unit files of the earlier guard tested its rules on reports, and are no
 their scenarios of harm, shifts, units, noise, false reports, absence and retention, with the delays above. Tests of releases and restores
 store a regression directly, because a real check takes a varying number of rounds. In the fault test, a phone of the evaluated job now completes a
 guard's assignment without counting it for an evaluation round.
+
+## One metric improves while another declines
+
+A reference that stays, so that a slow decline accumulates, [hides harm](bugs/stale-reference-hides-harm.md) to every metric that has improved since. A device scores only one pair, so no single version serves both.
+
+| Option, compared by reasoning | Result |
+|---|---|
+| Compare a rise's version directly with the one before it | Harm that no mean shows stays hidden. |
+| Advance if any metric improves | A slow decline beside a falling loss would never accumulate. |
+| Always advance, and keep the old version for a second check | A slow decline of the only metric would name a declined version as the last good one. |
+| **Advance if a metric improves, and keep the old version as an anchor** | Chosen. Only jobs with opposite trends pay for the second check. |
+
+A rise ends an anchor's check at once. A secure job without privacy has none, since it compares with the version before each rise.

@@ -10,11 +10,12 @@ from rookfl.core.records.releases import Gate
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.device import MASKED_ENCODINGS
 from rookfl.protocol.errors import RefusalError
+from rookfl.storage.state.records import decode_job
 from testkit.device_process import enroll_processes, read_events, start_device_process
 from testkit.jobs import Job, encode_values
 from testkit.regressions import is_paused, train_until
 from testkit.secure_jobs import create_secure_config
-from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, poll_until
 from tests.programs import build_kotlin_client
 
 METRICS = {"loss": (0.0, 10.0)}
@@ -109,6 +110,48 @@ async def test_private_result_has_noise_and_survives_the_loss_of_a_holder(job):
     await job.operator.start_evaluation(job.job_id, 1)
     assert await run_round(scored, [0] * 4) == [Outcome.REFUSED] * 4
     await job.operator.cancel_evaluation(job.job_id, 3)
+
+
+async def test_evaluation_before_the_first_round_spends_the_budget(job):
+    await create_job(job, 4, privacy=PrivacyConfig(1000, 1e-3, 10), clip_norm=8.0)
+    await job.operator.pause_job(job.job_id)
+    assert (await job.operator.get_job(job.job_id)).latest.privacy.spent_epsilon == 0
+    await job.operator.start_evaluation(job.job_id, 0)
+    assert await run_round(job.devices, [0] * 4) == [Outcome.ACCEPTED] * 4
+    await wait_for_scores(job)
+    account = (await job.operator.get_job(job.job_id)).latest.privacy
+    assert account.spent_round_count == 0
+    assert 990 < account.spent_epsilon <= 1000
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+async def test_finished_private_job_invites_no_device_that_has_trained(job, is_erased):
+    settings = {"clip_norm": 8.0, "max_version": None, "max_cohort_size": 4}
+    settings |= {"privacy_audit_seconds": 0} if is_erased else {}
+    await create_job(job, 4, privacy=PrivacyConfig(1000, 1e-3, 2), **settings)
+    trained = []
+    for version in 1, 2:
+        await run_round(job.devices, [0] * 4)
+        await job.wait_for_values(version)
+        trained += job.devices
+        job.replace_devices()
+    if is_erased:
+        await poll_until(
+            lambda: job.operator.get_backup(job.job_id),
+            lambda backup: decode_job(backup.job_record).is_privacy_state_erased,
+        )
+    await job.operator.start_evaluation(job.job_id, 2)
+    waiting = asyncio.create_task(run_round(trained, [0] * 8))
+    try:
+        # Without the filter, these devices fill the cohort meanwhile.
+        await asyncio.sleep(3)
+        assert (await job.operator.get_job(job.job_id)).active_round is None
+        assert await run_round(job.devices, [0] * 4) == [Outcome.ACCEPTED] * 4
+        result = await job.operator.wait_for_evaluation(job.job_id, 1, WAIT_TIMEOUT_SECONDS)
+        assert (result.state, result.abandoned_round_count) == ("completed", 0)
+    finally:
+        waiting.cancel()
+        await asyncio.gather(waiting, return_exceptions=True)
 
 
 @pytest.mark.parametrize("is_harmed", [True, False])

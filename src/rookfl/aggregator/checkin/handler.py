@@ -302,7 +302,15 @@ class CheckInService:
                     else self._holds.select_long_hold(job.job_id, request)
                 )
                 is_candidate = await self.candidates.hold_candidate(
-                    job, job_key, device_id, request, device, target.route, is_summed, can_evaluate, hold
+                    job,
+                    job_key,
+                    device_id,
+                    request,
+                    device,
+                    target.route,
+                    is_summed,
+                    can_evaluate,
+                    hold,
                 )
                 return Pending() if is_candidate else structs.replace(progress, has_waited=True)
             case Action.INVITE:

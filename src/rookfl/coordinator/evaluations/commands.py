@@ -36,7 +36,15 @@ class EvaluationCommands:
         baseline = await self._resolve_model(job, request.baseline) if request.baseline else None
 
         def change(job: Job) -> Job:
-            return add_evaluation(job, candidate, baseline, self._view.get_unix_time(), key, is_gate=bool(request.is_gate), recipients_digest=compute_recipients_digest(self._view.snapshot.jobs, job))
+            return add_evaluation(
+                job,
+                candidate,
+                baseline,
+                self._view.get_unix_time(),
+                key,
+                is_gate=bool(request.is_gate),
+                recipients_digest=compute_recipients_digest(self._view.snapshot.jobs, job),
+            )
 
         description = f"evaluating {candidate}" + (f" against {baseline}" if baseline else "")
         await self._commands.commit_change(job_id, command, description, change)

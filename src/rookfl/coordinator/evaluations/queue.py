@@ -41,7 +41,13 @@ def add_evaluation(
             raise RefusalError(ErrorCode.INVALID_REQUEST, f"job {job.job_id!r} {reason}")
     count = job.evaluation_count + 1
     evaluation = FleetEvaluation(
-        count, candidate, baseline, requested_unix_time=unix_time, idempotency_key=idempotency_key, is_gate=is_gate or UNSET, recipients_digest=recipients_digest
+        count,
+        candidate,
+        baseline,
+        requested_unix_time=unix_time,
+        idempotency_key=idempotency_key,
+        is_gate=is_gate or UNSET,
+        recipients_digest=recipients_digest,
     )
     evaluations = (*job.pending_evaluations, evaluation)
     return structs.replace(job, pending_evaluations=evaluations, evaluation_count=count)

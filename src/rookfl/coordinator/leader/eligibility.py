@@ -4,10 +4,13 @@ import asyncio
 import logging
 from collections.abc import Collection
 
+from rookfl.coordinator.releases.restoration import read_blob_unless_lost
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.devices.selection import DEVICE_TAG_SIZE, Candidate
 from rookfl.core.privacy.mechanism import decode_state
+from rookfl.core.privacy.participation import RecentParticipants
 from rookfl.core.records.identifiers import BlobId
+from rookfl.core.records.manifest import decode_manifest_updates
 from rookfl.core.rounds.jobs import Job
 
 logger = logging.getLogger(__name__)
@@ -30,12 +33,11 @@ class EligibilityFilter:
         candidates = {
             key: item for key, item in candidates.items() if key[-DEVICE_TAG_SIZE:] not in tags
         }
-        if (digest := job.latest.privacy_digest) is None or job.is_privacy_state_erased:
+        if (digest := job.latest.privacy_digest) is None:
             return candidates
         if digest != self._digest:
-            blob_id = BlobId(job.job_id, job.latest.version, digest)
-            state = await asyncio.to_thread(decode_state, await self._replicator.read_blob(blob_id))
-            self._digest, self._participants, self._has_warned = digest, state.participants, False
+            self._participants = await self._read_participants(job, digest)
+            self._digest, self._has_warned = digest, False
         excluded = self._participants.find_excluded(candidates).tolist()
         eligible = dict(
             item
@@ -52,3 +54,35 @@ class EligibilityFilter:
                 job.config.quorum,
             )
         return eligible
+
+    async def _read_participants(self, job: Job, digest: str) -> RecentParticipants:
+        """Once the budget is spent, only evaluations follow, which no trained device may join.
+
+        The state then lacks the first round, and after the audit period it is erased.
+        """
+        participants, config, account = (
+            decode_state(None).participants,
+            job.config.privacy,
+            job.latest.privacy,
+        )
+        assert config
+        assert account
+        if not job.is_privacy_state_erased:
+            content = await self._replicator.read_blob(
+                BlobId(job.job_id, job.latest.version, digest)
+            )
+            participants = (await asyncio.to_thread(decode_state, content)).participants
+        if account.spent_round_count < config.round_count:
+            return participants
+        records = [
+            x for x in await self._replicator.versions.read_all_versions(job) if x.sum_digest
+        ]
+        for record in reversed(records[: len(records) - len(participants.counts)]):
+            blob_id = job.create_blob_id(record.version, record.manifest_digest)
+            if record.version >= job.first_manifest_version and (
+                manifest := await read_blob_unless_lost(self._replicator, blob_id)
+            ):
+                entries = await asyncio.to_thread(decode_manifest_updates, manifest)
+                pseudonyms = [bytes.fromhex(entry.pseudonym) for entry in entries]
+                participants = participants.add_earlier_round(pseudonyms)
+        return participants

@@ -23,9 +23,9 @@ from rookfl.coordinator.releases.gate import (
     apply_release_route,
     check_gate,
     check_rollout,
-    read_gate_evaluations,
     find_exempt_digests,
     list_baselines,
+    read_gate_evaluations,
 )
 from rookfl.coordinator.releases.provenance import (
     find_privacy_conflict,
@@ -60,7 +60,7 @@ from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, UnavailableError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state import records
-from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
+from rookfl.storage.state.evaluations import read_evaluation
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import compute_digest, get_metadata
@@ -165,7 +165,9 @@ class ReleaseCommands:
             routed = apply_release_route(before, staged)
             snapshot = self._view.snapshot
             exempt_digests = await find_exempt_digests(self._replicator, snapshot, routed)
-            evaluations = await read_gate_evaluations(self._view.store, before, staged.evaluation_id)
+            evaluations = await read_gate_evaluations(
+                self._view.store, before, staged.evaluation_id
+            )
 
         def change(job: Job) -> History:
             if job.releases != before.releases:

@@ -173,7 +173,11 @@ def _has_compared(job: Job, evaluation: FleetEvaluation, comparison: _Comparison
 
 
 def _check_evaluation(
-    job: Job, gate: Gate, evaluation: FleetEvaluation, comparison: _Comparison, recipients_digest: str
+    job: Job,
+    gate: Gate,
+    evaluation: FleetEvaluation,
+    comparison: _Comparison,
+    recipients_digest: str,
 ) -> None:
     if not _has_compared(job, evaluation, comparison):
         version, job_id = get_gate_baseline(job.job_id, comparison.baseline)

@@ -26,6 +26,7 @@ from rookfl.core.records.evaluation import (
     Evaluation,
     MetricSums,
     add_metric_sums,
+    compute_metric_weight,
     create_metric_sums,
     export_metric_sums,
     import_metric_sums,
@@ -145,7 +146,8 @@ class Accumulator:
         weight_inputs = config, plan, stratum, example_count, arrival_seconds, device_class
         capped_count = min(example_count, config.max_example_count)
         metric_key = format_cell(stratum, device_class)
-        metric_sums = create_metric_sums(config, metric_key, capped_count, metrics or {})
+        metric_weight = compute_metric_weight(config, example_count)
+        metric_sums = create_metric_sums(config, metric_key, metric_weight, metrics or {})
         amplification, control_norm, control_count = get_max_amplification(config), 0.0, 0
         if plan.control_span:
             delta, controls = delta_parts.split_delta(delta, plan.control_span)

@@ -1,5 +1,6 @@
 """Epsilon and the noise multiplier, from OpenDP. No amplification by sampling is claimed."""
 
+import functools
 import math
 
 from msgspec import UNSET, structs
@@ -19,6 +20,7 @@ _MULTIPLIER_RESOLUTION = 10_000
 _EVALUATION_RATIO = 0.25
 
 
+@functools.lru_cache(maxsize=256)
 def compute_epsilon(noise_multiplier: float, sensitivity: float, delta: float) -> float:
     """Convert the zCDP of a discrete Gaussian mechanism, (sensitivity / multiplier)² / 2."""
     # Devices and aggregators import this package too, and never need the native library.
@@ -53,6 +55,14 @@ def charge_rounds(config: PrivacyConfig, account: PrivacyAccount, count: int) ->
     account = structs.replace(account, spent_round_count=account.spent_round_count + count)
     sensitivity = _compute_sensitivity(config, account)
     epsilon = compute_epsilon(account.noise_multiplier, sensitivity, config.delta)
+    return structs.replace(account, spent_epsilon=epsilon)
+
+
+def charge_evaluations(config: PrivacyConfig, account: PrivacyAccount) -> PrivacyAccount:
+    """Return the account of a job that has evaluated, although it may have published no round."""
+    if account.spent_round_count or not account.evaluation_multiplier:
+        return account
+    epsilon = compute_epsilon(account.evaluation_multiplier, 1.0, config.delta)
     return structs.replace(account, spent_epsilon=epsilon)
 
 

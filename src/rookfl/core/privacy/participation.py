@@ -33,6 +33,10 @@ class RecentParticipants:
         expired_count = max(0, len(counts) - (separation - 1))
         return RecentParticipants(tags[counts[:expired_count].sum() :], counts[expired_count:])
 
+    def add_earlier_round(self, pseudonyms: Collection[bytes]) -> "RecentParticipants":
+        tags = np.append(_extract_tags(pseudonyms), self.tags)
+        return RecentParticipants(tags, np.append(len(pseudonyms), self.counts))
+
     @cached_property
     def _sorted_tags(self) -> NDArray[np.int64]:
         return np.sort(self.tags)

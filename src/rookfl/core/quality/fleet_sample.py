@@ -14,7 +14,13 @@ from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.quality.groups import create_columns
 from rookfl.core.records.evaluation import POOLED_STRATUM
-from rookfl.core.records.quality import JOB_DIMENSION, OMITTED_DIMENSION, OTHER_RELEASE_GROUP, FleetGroup, format_group
+from rookfl.core.records.quality import (
+    JOB_DIMENSION,
+    OMITTED_DIMENSION,
+    OTHER_RELEASE_GROUP,
+    FleetGroup,
+    format_group,
+)
 
 # The standard error of a 5% share is then 0.7 percentage points.
 SAMPLE_SIZE = 1024

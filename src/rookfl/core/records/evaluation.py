@@ -21,6 +21,8 @@ INVALID_KEY = "invalid"
 _WIDE_FRACTION_BITS = 96
 # A secure job's devices round to steps of 0.001 in such a range.
 _MAX_SECURE_RANGE_WIDTH = 1e6
+# It bounds the influence of a false count on a mean.
+_MAX_METRIC_EXAMPLE_COUNT = 10_000
 
 
 class MetricSum(Struct, frozen=True, array_like=True):
@@ -83,6 +85,10 @@ def import_metric_sums(exported: MetricSums | bytes) -> MetricSums:
     if isinstance(exported, bytes):
         return msgspec.json.decode(exported, type=MetricSums)
     return exported
+
+
+def compute_metric_weight(config: JobConfig, example_count: int) -> int:
+    return min(example_count, max(_MAX_METRIC_EXAMPLE_COUNT, config.max_example_count))
 
 
 def create_metric_sums(

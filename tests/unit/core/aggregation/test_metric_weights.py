@@ -38,6 +38,19 @@ def test_overall_mean_does_not_favor_a_small_locale():
         assert evaluation["loss"].mean == pytest.approx(0.8 * 2 + 0.2 * 4)
 
 
+@pytest.mark.parametrize(("example_count", "weight"), [(1000, 1000), (10**9, 10_000)])
+def test_mean_counts_more_examples_than_an_update_does(example_count, weight):
+    config, total = JobConfig(20), Accumulator(1)
+    plan = planning.create_plan(config, LearningState(config.clip_norm), Counter({"en/0": 20}))
+    for index, (count, loss) in enumerate([(example_count, 1.0), (10, 5.0)] * 10):
+        fields = {"pseudonym": str(index), "update_id": str(index), "example_count": count}
+        delta = np.ones(1, np.float32)
+        total.add_update(delta, config, plan, stratum="en/0", metrics={"loss": loss}, **fields)
+    mean = total.summarize_metrics(config, plan)["loss"].mean
+    assert mean == pytest.approx((weight + 50) / (weight + 10))
+    assert {entry.example_count for entry in total.entries.values()} == {config.max_example_count}
+
+
 def test_dropout_does_not_change_the_mean():
     rounds = [
         [("en/0", 6.0)] * count + [("en/0", None)] * (200 - count) + [("en/3", 2.0)] * 200
