@@ -29,6 +29,7 @@ from rookfl.core.records.migrations import export_record
 from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import get_node_name
+from rookfl.core.rounds.secure_rounds import compute_spent_account
 from rookfl.core.settings.source import FILE_PART_NAMES
 from rookfl.core.versions.query_versions import create_query_model
 from rookfl.node.http import create_json_response
@@ -373,7 +374,7 @@ def _get_status(
         next_config=job.next_config,
         state=job.state,
         is_finished=job.is_finished,
-        latest=structs.replace(job.latest, privacy=job.privacy_account),
+        latest=structs.replace(job.latest, privacy=compute_spent_account(job)),
         first_model_version=job.first_model_version,
         active_round=job.active_round,
         progress=redact_counts(snapshot.get_progress(job.job_id), role, job.is_private),

@@ -35,6 +35,7 @@ from rookfl.core.records.releases import (
 )
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.secure_rounds import compute_spent_account
 from rookfl.core.settings.privacy import format_budget
 from rookfl.core.settings.source import describe_source
 from rookfl.core.settings.targeting import describe_targeting
@@ -115,6 +116,7 @@ class DashboardPage:
             list_related_jobs=list_related_jobs,
             format_changes=format_changes,
             format_budget=format_budget,
+            compute_spent_account=compute_spent_account,
             describe_operators=describe_operators,
             get_release_state=get_release_state,
             get_served_percentage=get_served_percentage,

@@ -7,6 +7,7 @@ from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.core.records.releases import list_remaining_releases, list_served_releases
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.secure_rounds import compute_spent_account
 from rookfl.core.versions.forecast import estimate_seconds_per_version
 from rookfl.protocol.disclosure import Audience, can_disclose
 from rookfl.protocol.operator import JobSummary
@@ -31,7 +32,7 @@ async def summarize_jobs(
             estimate_seconds_per_version(job.config, job.ended_rounds) if has_interval else None,
             await history.load_latest_accuracy(job) if is_disclosed else None,
             _find_release_number(snapshot.jobs, job),
-            job.privacy_account.spent_epsilon if job.privacy_account else None,
+            account.spent_epsilon if (account := compute_spent_account(job)) else None,
         )
     return summaries
 

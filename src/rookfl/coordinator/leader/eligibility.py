@@ -63,7 +63,7 @@ class EligibilityFilter:
         participants, config, account = (
             decode_state(None).participants,
             job.config.privacy,
-            job.latest.privacy,
+            job.privacy_account,
         )
         assert config
         assert account

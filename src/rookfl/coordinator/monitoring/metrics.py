@@ -12,6 +12,7 @@ from rookfl.coordinator.monitoring.outlier_metrics import OutlierMetrics
 from rookfl.core.records.identifiers import JobState
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import get_node_name
+from rookfl.core.rounds.secure_rounds import compute_spent_account
 from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.node.monitoring.activity import EventKind
 from rookfl.node.monitoring.metrics import create_metric
@@ -145,7 +146,7 @@ class CoordinatorCollector(Collector):
             (
                 "job_spent_epsilon",
                 "The privacy loss of a private job's versions.",
-                {i: job.privacy_account.spent_epsilon for i, job in jobs if job.privacy_account},
+                {i: x.spent_epsilon for i, job in jobs if (x := compute_spent_account(job))},
             ),
             (
                 "job_epsilon_budget",

@@ -74,6 +74,7 @@ def list_needed_versions(state: GuardState) -> set[int]:
         *(reference.version for reference in state.references.values()),
         *map(_get_oldest_version, state.references.values()),
         *_list_steady_versions(state),
+        *(x.trough_version or 0 for groups in state.trends.values() for x in groups.values()),
         *(rise.previous_version for rise in (state.rise, state.alert) if rise),
         *list_scored_versions(state),
         *state.due_versions,

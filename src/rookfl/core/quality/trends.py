@@ -90,5 +90,8 @@ def _advance_trend(trend: Trend | None, version: int, level: float) -> Trend:
         mean_change = _MAX_STEADY_INCREASE / _MAX_STEADY_CHANGE_COUNT
     is_steady = change <= min(_MAX_STEADY_INCREASE, _MAX_STEADY_CHANGE_COUNT * mean_change)
     mean_change += _CHANGE_RATE * (min(abs(change), _MAX_STEADY_INCREASE) - mean_change)
-    steady_version = version if is_steady else trend.steady_version
-    return Trend(recent, min(best, recent), level, steady_version, 0, mean_change)
+    trough_version = trend.trough_version
+    if change <= 0 or trough_version is None:
+        trough_version = version if change <= 0 else trend.steady_version
+    steady_version = version if is_steady else min(trend.steady_version, trough_version)
+    return Trend(recent, min(best, recent), level, steady_version, 0, mean_change, trough_version)

@@ -15,6 +15,8 @@ class Trend(Struct, frozen=True, array_like=True):
     worse_round_count: int = 0
     # The moving average of the absolute change between consecutive rounds, once it is measured.
     mean_change: float | None = None
+    # The last version whose level did not exceed its predecessor's. Gradual harm began after it.
+    trough_version: int | None = None
 
 
 class Rise(Struct, frozen=True):

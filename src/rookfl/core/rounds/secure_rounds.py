@@ -17,8 +17,7 @@ from rookfl.core.masking.descriptor import (
 )
 from rookfl.core.masking.noise_plans import EVALUATION_SERIES, TRAINING_SERIES, NoisePlan
 from rookfl.core.masking.policy import SliceTotals
-from rookfl.core.privacy.accounting import close_account, create_noise_budget
-from rookfl.core.privacy.accounting import charge_evaluations, create_noise_budget
+from rookfl.core.privacy.accounting import charge_evaluations, close_account, create_noise_budget
 from rookfl.core.queries.rounds import create_query_descriptor
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.quality import FleetEvaluation
@@ -92,9 +91,11 @@ def charge_lost_sums(job: Job) -> Job | None:
     if job.config.query or not (config and account and last and last.invited_count):
         return None
     return structs.replace(job, final_privacy=close_account(config, account), blocked_reason=None)
+
+
 def compute_spent_account(job: Job) -> PrivacyAccount | None:
     """Return what the job's versions and its requested evaluations have spent."""
-    config, account = job.config.privacy, job.latest.privacy
+    config, account = job.config.privacy, job.privacy_account
     return (
         charge_evaluations(config, account)
         if config and account and job.evaluation_count

@@ -301,16 +301,18 @@ def test_slow_decline_accumulates_while_another_metric_improves():
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_last_good_version_omits_the_first_harmful_round(seed):
-    """The harm grows with each round, and the first costs 6% of the accuracy."""
+@pytest.mark.parametrize("factors", [(0.94, 0.5), (0.98, 0.94, 0.83, 0.5)])
+def test_last_good_version_omits_the_first_harmful_round(factors, seed):
+    """The harm grows with each round."""
 
     def get_factor(version):
         gain = 1 - 0.5 * 0.93**version
-        return gain * (1 if version < ONSET else 0.94 * 0.6 ** (version - ONSET))
+        return gain * (1 if version < ONSET else factors[min(version - ONSET, len(factors) - 1)])
 
     cells = [Cell("en", 1000, 0.5)]
     job = run_fleet(cells, seed, metric="accuracy", sigma=0.2, get_factor=get_factor)
-    assert job.job.regression.last_good_version == ONSET - 1
+    assert ONSET - 4 <= job.job.regression.last_good_version < ONSET
+    assert job.job.retained.has_model(job.job.regression.last_good_version)
 
 
 def test_goals_give_the_direction():
