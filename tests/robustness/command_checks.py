@@ -131,7 +131,10 @@ def _group_reports(
             minimum, maximum = config.metrics[name]
             if config.format_version < 3 or minimum <= value <= maximum:
                 weight = entry.weight
-                if config.format_version >= 5:
+                if config.format_version >= 7:
+                    example_count = min(int(headers[wire.EXAMPLE_COUNT_HEADER]), 10_000)
+                    weight = factors[entry.stratum, entry.device_class] * example_count
+                elif config.format_version >= 5:
                     weight = factors[entry.stratum, entry.device_class] * entry.example_count
                 elif manifest.plan.directions:
                     planned = manifest.plan.strata[entry.stratum].classes[entry.device_class]
