@@ -34,7 +34,12 @@ from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.decoding import receive_request
 from rookfl.node.peers.polls import POLL_PATH, serve_polls
-from rookfl.node.peers.transport import PEER_PATH, HttpPeerTransport, send_peer_request
+from rookfl.node.peers.transport import (
+    PEER_PATH,
+    HttpPeerTransport,
+    create_reply,
+    send_peer_request,
+)
 from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import NodeCredentials
 from rookfl.protocol.errors import UnavailableError
@@ -160,7 +165,7 @@ class NodeRuntime:
             if size > MAX_BLOB_SIZE:
                 raise web.HTTPRequestEntityTooLarge(MAX_BLOB_SIZE, size)
             message = await receive_request(request.content, create_buffer(size))
-            return web.Response(body=await handle_peer_request(message))
+            return create_reply(await handle_peer_request(message))
 
         async def get_polls(request: web.Request) -> web.StreamResponse:
             is_authorized = functools.partial(has_token, request, self.peer_token)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import random
 import resource
 import socket
 import ssl
@@ -12,6 +13,7 @@ import weakref
 import pytest
 import uvloop
 from aiohttp import test_utils, web
+from aiohttp.http import StreamWriter
 
 from rookfl.auth.key_rings import KeyRing
 from rookfl.core.records.identifiers import BlobId
@@ -21,7 +23,7 @@ from rookfl.node.http import create_token_middleware, serve_routes
 from rookfl.node.listener import READY_PATH
 from rookfl.node.peers.downloads import GetBlob
 from rookfl.node.peers.tasks import GetSlice
-from rookfl.node.peers.transport import PEER_PATH, HttpPeerTransport
+from rookfl.node.peers.transport import PEER_PATH, HttpPeerTransport, create_reply
 from rookfl.node.sessions import create_session
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
@@ -134,6 +136,28 @@ async def test_cancelled_request_keeps_its_connection_unless_it_fetches_a_file(
             await asyncio.sleep(0.01)
         await transport.call(url, peer_request)
         assert (await ports.get() == first_port) == is_connection_kept
+
+
+@pytest.mark.parametrize("size", [0, 1, 2 * 2**20 + 1, 9 * 2**20])
+async def test_reply_is_written_in_short_blocks(monkeypatch, size):
+    content, write, write_sizes = random.Random(0).randbytes(size), StreamWriter.write, [0]
+
+    async def record_write(writer, chunk, **options):
+        write_sizes.append(len(chunk))
+        await write(writer, chunk, **options)
+
+    async def reply_with_content(request):
+        await request.read()
+        return create_reply(content)
+
+    monkeypatch.setattr(StreamWriter, "write", record_write)
+    application = web.Application()
+    application.router.add_post(PEER_PATH, reply_with_content)
+    async with test_utils.TestServer(application) as server, create_session(None) as session:
+        transport = HttpPeerTransport(session, KeyRing("token"), 60)
+        assert await transport.call(str(server.make_url("")), GetSlice("", 0, 1)) == content
+    assert max(write_sizes) <= 2 * 2**20
+    assert sum(write_sizes) >= size - 2 * 2**20
 
 
 async def test_busy_loop_does_not_time_out_on_an_etcd_that_answers_at_once():

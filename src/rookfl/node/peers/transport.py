@@ -8,6 +8,7 @@ from typing import Protocol
 
 import aiohttp
 import msgspec
+from aiohttp import web
 
 from rookfl.auth.key_rings import KeyRing
 from rookfl.node.peers import ContentRequest, FileRequest, PeerRequest, PollRequest, TransferRequest
@@ -17,12 +18,14 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.messagepack import encode_parts
 from rookfl.system.tasks import run_to_completion
 from rookfl.system.timeouts import limit_wait
+from rookfl.tensors import Buffer
 
 PEER_PATH = "/v1/peer"
 # A connection moves one buffer per loop iteration. With aiohttp's default size, a checkpoint takes
 # seconds on an aggregator that is busy with uploads.
 BUFFER_SIZE = 4 * 2**20
 
+_REPLY_BLOCK_SIZE = 2 * 2**20
 _MIN_BYTES_PER_SECOND = 2**20
 _UPGRADE_RETRY_SECONDS = 60.0
 
@@ -107,7 +110,8 @@ async def send_peer_request(
     body: bytes | MonitoredBody | None = None
     stall_limit: AbstractAsyncContextManager[None] = nullcontext()
     if stall_timeout_seconds is not None:
-        method, body = "POST", MonitoredBody(_iterate_blocks(body_parts))  # type: ignore[arg-type]
+        blocks = _iterate_blocks(body_parts, BUFFER_SIZE)
+        method, body = "POST", MonitoredBody(blocks)  # type: ignore[arg-type]
         headers["Content-Length"] = str(sum(map(len, body_parts)))
         stall_limit = body.limit_stall(stall_timeout_seconds)
     elif body_parts:
@@ -133,13 +137,21 @@ async def send_peer_request(
     return content
 
 
+def create_reply(content: Buffer) -> web.Response:
+    """A TLS connection keeps a buffer of the size of its largest write, so each one is short."""
+    if (view := memoryview(content).cast("B")).nbytes <= _REPLY_BLOCK_SIZE:
+        return web.Response(body=content)
+    blocks = _iterate_blocks([view], _REPLY_BLOCK_SIZE)
+    return web.Response(body=blocks, headers={"Content-Length": str(view.nbytes)})
+
+
 def _encode_request(request: PeerRequest) -> list[memoryview]:
     if isinstance(request, ContentRequest):
         return encode_parts(request)
     return [memoryview(msgspec.msgpack.encode(request))]
 
 
-async def _iterate_blocks(parts: Sequence[memoryview]) -> AsyncIterator[memoryview]:
+async def _iterate_blocks(parts: Sequence[memoryview], size: int) -> AsyncIterator[memoryview]:
     for part in parts:
-        for start in range(0, len(part), BUFFER_SIZE):
-            yield part[start : start + BUFFER_SIZE]
+        for start in range(0, len(part), size):
+            yield part[start : start + size]
