@@ -21,7 +21,6 @@ from rookfl.core.records.releases import (
     get_served_percentage,
     list_served_releases,
 )
-from rookfl.core.rounds.release_routes import list_same_fallbacks
 from rookfl.core.settings.targeting import describe_targeting
 from rookfl.protocol.operator import (
     MAX_ARTIFACT_SIZE,
@@ -140,6 +139,8 @@ async def withdraw_release(
     _print_served_releases(job, as_json)
     for withdrawn in job.releases:
         if withdrawn.number == release and withdrawn.route:
+            from rookfl.core.rounds.release_routes import list_same_fallbacks
+
             histories = {other.job_id: other.releases for other in await client.list_jobs()}
             for other_id, number in list_same_fallbacks(histories, withdrawn):
                 typer.echo(
