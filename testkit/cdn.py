@@ -56,7 +56,7 @@ def set_download_url(cluster, url, **settings):
 
 
 @contextlib.contextmanager
-def run_cdn(cluster, worker_count=1, store_url=None):
+def run_cdn(cluster, worker_count=1, store_url=None, store_address_count=1):
     """Enter this before `cluster` starts. The CDN uses TLS if its origin, one aggregator, does.
 
     `store_url` becomes the `[artifact_store]`, at the endpoint in the environment.
@@ -84,12 +84,12 @@ def run_cdn(cluster, worker_count=1, store_url=None):
         replacements |= dict.fromkeys(directives, " #")
     replacements["/etc/nginx/rookfl-store"] = directory / "store"
     if store_url:
-        # Like S3's name, the bucket has eight addresses.
-        server = f"server {urlsplit(os.environ['AWS_ENDPOINT_URL']).netloc} max_fails=0;"
-        replacements["upstream rookfl_origin"] = (
-            f"upstream s3 {{{8 * server}}} upstream rookfl_origin"
-        )
-        bucket_url = store_url.replace("s3://", "http://s3/")
+        endpoint = os.environ["AWS_ENDPOINT_URL"]
+        if store_address_count > 1:
+            servers = store_address_count * f"server {urlsplit(endpoint).netloc} max_fails=0;"
+            origin_block, endpoint = "upstream rookfl_origin", "http://s3"
+            replacements[origin_block] = f"upstream s3 {{{servers}}} {origin_block}"
+        bucket_url = store_url.replace("s3:/", endpoint)
         store_replacements = {
             "https://bucket.s3.example/prefix": bucket_url,
             " proxy_ssl_trusted_certificate": " #",

@@ -10,4 +10,4 @@ An independent tester (a model) paused a bucket whose name had eight addresses, 
 
 **Cost.** One failed address of the bucket sends that miss to an aggregator.
 
-**Test.** `test_cdn_serves_the_file_whatever_the_bucket_answers` in `tests/integration/aggregator/test_artifact_store.py`. The test CDN's bucket now always has eight addresses.
+**Test.** `test_cdn_serves_the_file_whatever_the_bucket_answers` in `tests/integration/aggregator/test_artifact_store.py`. Its bucket has eight addresses.

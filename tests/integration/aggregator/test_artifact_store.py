@@ -45,7 +45,8 @@ def deployment(tmp_path_factory, s3_server):
         s3_server.set_environment(monkeypatch)
         store = ObjectStore(url)
         s3_server._replace(address=proxy.address).set_environment(monkeypatch)
-        with run_cdn(cluster, store_url=url), cluster:
+        # S3's name has eight addresses.
+        with run_cdn(cluster, store_url=url, store_address_count=8), cluster:
             yield cluster, proxy, store
             # The nodes must exit while their requests are stalled.
             proxy.select_fault = lambda method, path: "stall"
