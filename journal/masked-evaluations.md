@@ -63,3 +63,27 @@ It waited `selection_timeout_seconds`, longer after a failover, and the rollback
 An evaluation whose check was reset now fails at its next selection, whatever reset it. An operator's evaluation keeps the whole timeout.
 Evaluators that reach the quorum but fill no cohort still delay training by that timeout. The tests are in `tests/state_machine/test_masked_checks.py`.
 Seeds 4701 and 4710 had both failed P18, and each then passed its one run.
+
+## Noised counts and weights
+
+The first design set a count below four deviations to 0, and took the rest as exact. That [biased the means](bugs/private-evaluation-counts-nan-as-midrange.md), [hid failures](bugs/private-gate-passes-nan-model.md)
+and [paused healthy jobs](bugs/guard-takes-noise-for-regression.md).
+
+| Divisor of a mean, compared by calculation | Result |
+|---|---|
+| The reports' weights, less the noised counts of failures | Half the noise of the weight word, but biased whenever the devices without a value have other weights. |
+| The weight word of each locale | With 150 devices and a deviation of 6.7, each quotient is 4% too large, or 1.8 of a loss of 5, and the locales do not average that out. |
+| **The weight words of all the group's locales, added first** | Chosen. The divisor's noise enters the interval in proportion to the mean's distance from the middle of the range. |
+
+A gate cannot demand that the upper bound of the failures is below 1%: with one participation the deviation is 6 devices overall, and 2 in a locale whose limit can be 4. So the bound is compared with the tolerance, like that of a mean.
+In 30 trials of `experiments.masked_gates`, the gates passed as often as before:
+
+| Job | Deviation of a count | Standard error of the difference, points | Equal | 1 point better |
+|---|---|---|---|---|
+| One participation | 6.1 | 0.28 | 26 | 30 |
+| Four participations | 13.7 | 0.49 | 1 | 8 |
+
+The guard subtracts the noise's margin from the worse counts, and then runs its exact tests. Adding the variances would need about a sixth fewer harmed devices, but a second test for noised counts.
+A reference advances unless the worsening exceeds the noise: if noise could hold it, every private job would compare with version 0 for ever.
+
+The first attempt to widen a check's ranges changed only the descriptor. Its unit tests passed, and on a cluster every device declined, because the SDK compares them with the assignment's.

@@ -98,3 +98,17 @@ A reference that stays, so that a slow decline accumulates, [hides harm](bugs/st
 | **Advance if a metric improves, and keep the old version as an anchor** | Chosen. Only jobs with opposite trends pay for the second check. |
 
 A rise ends an anchor's check at once. A secure job without privacy has none, since it compares with the version before each rise.
+
+## Harm that grows
+
+The cases `default` and `time-zones` of `benchmarks.regression_guard`, with 60% and with all of the updates flipped from version 30 on, seed 1. Any version up to 29 is right.
+Version 30 costs only 0.2 to 0.8 points, and version 31 costs 2 to 5.
+
+| Rule for the version before a rise | Named versions |
+|---|---|
+| A steady round is within four times the mean change between rounds | 19, 30, 31, 30 |
+| And a round that is not steady returns to the last local minimum | 31, 29, 29, 30 |
+| **Three rounds earlier, if the mean rises by a tenth at least twice** | 27, 27, 28, 27 |
+
+The first two passed their synthetic tests, and the guess behind both was wrong: no rule can find version 30 in means whose noise exceeds its effect. The third does not try, and keeps a margin.
+The first row ran on a slightly earlier optimizer. Pairs of consecutive versions would be exact, but each is another check before the pause, and was not built.

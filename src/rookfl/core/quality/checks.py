@@ -25,7 +25,7 @@ _MAX_ROUND_SAMPLE_SIZE = 350
 # Of the candidates, in a periodic check. Pace steering supplies this many spare ones.
 _PERIODIC_FRACTION = 0.2
 # Every transition of a round writes the references, and retention keeps their models.
-_MAX_REFERENCE_COUNT, _MAX_REFERENCE_VERSION_COUNT = 128, 16
+_MAX_REFERENCE_COUNT, _MAX_REFERENCE_VERSION_COUNT = 128, 14
 # A group that no check measures for this long is retired. It exceeds a day of 20-second rounds.
 _MAX_ABSENT_ROUND_COUNT = 5000
 
@@ -74,7 +74,12 @@ def list_needed_versions(state: GuardState) -> set[int]:
         *(reference.version for reference in state.references.values()),
         *map(_get_oldest_version, state.references.values()),
         *_list_steady_versions(state),
-        *(x.trough_version or 0 for groups in state.trends.values() for x in groups.values()),
+        *(
+            v
+            for groups in state.trends.values()
+            for x in groups.values()
+            for v in x.earlier_versions
+        ),
         *(rise.previous_version for rise in (state.rise, state.alert) if rise),
         *list_scored_versions(state),
         *state.due_versions,

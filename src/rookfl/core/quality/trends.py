@@ -16,10 +16,9 @@ from rookfl.core.records.quality import ALL_DEVICES, LOCALE_DIMENSION, format_gr
 _SUSTAINED_ROUND_COUNT = 3
 # A round is worse beyond either. The second finds a slow decline in a job without checks.
 _MAX_RECENT_INCREASE, _MAX_TOTAL_INCREASE = math.log(1.25), math.log(2)
-# A steady version exceeds its predecessor by at most this, and at most this many mean changes.
-_MAX_STEADY_INCREASE, _MAX_STEADY_CHANGE_COUNT = math.log(1.1), 4
-# The weight of a round in `Trend.mean_change`.
-_CHANGE_RATE = 0.15
+_MAX_STEADY_INCREASE = math.log(1.1)
+# Harm that grows with each round began this many rounds, at most, before a mean showed it.
+_HIDDEN_ROUND_COUNT = 3
 # The weight of a round in the recent level, if it is better than that level and if it is worse.
 _IMPROVEMENT_RATE, _WORSENING_RATE = 0.5, 0.2
 # Every transition of a round writes the trends.
@@ -68,7 +67,7 @@ def advance_trends(trends: Trends, version: int, levels: RoundLevels) -> Trends:
 def find_rise(trends: Trends, version: int) -> Rise | None:
     """Return the sustained series of worse rounds that began first."""
     rises = (
-        Rise(metric, group, trend.steady_version, version)
+        Rise(metric, group, _get_version_before_rise(trend), version)
         for metric, groups in trends.items()
         for group, trend in groups.items()
         if trend.worse_round_count >= _SUSTAINED_ROUND_COUNT
@@ -76,22 +75,28 @@ def find_rise(trends: Trends, version: int) -> Rise | None:
     return min(rises, key=lambda rise: rise.previous_version, default=None)
 
 
+def _get_version_before_rise(trend: Trend) -> int:
+    is_growing = trend.increase_count > 1
+    return (
+        min((trend.steady_version, *trend.earlier_versions)) if is_growing else trend.steady_version
+    )
+
+
 def _advance_trend(trend: Trend | None, version: int, level: float) -> Trend:
     if trend is None:
         return Trend(level, level, level, version)
     recent, best = trend.recent_level, trend.best_level
-    if level > min(recent + _MAX_RECENT_INCREASE, best + _MAX_TOTAL_INCREASE):
-        worse_count = trend.worse_round_count + 1
-        return structs.replace(trend, last_level=level, worse_round_count=worse_count)
-    recent += (_IMPROVEMENT_RATE if level < recent else _WORSENING_RATE) * (level - recent)
     # After a fast improvement, the recent level is still worse than the first harmed version.
-    change, mean_change = level - trend.last_level, trend.mean_change
-    if mean_change is None:
-        mean_change = _MAX_STEADY_INCREASE / _MAX_STEADY_CHANGE_COUNT
-    is_steady = change <= min(_MAX_STEADY_INCREASE, _MAX_STEADY_CHANGE_COUNT * mean_change)
-    mean_change += _CHANGE_RATE * (min(abs(change), _MAX_STEADY_INCREASE) - mean_change)
-    trough_version = trend.trough_version
-    if change <= 0 or trough_version is None:
-        trough_version = version if change <= 0 else trend.steady_version
-    steady_version = version if is_steady else min(trend.steady_version, trough_version)
-    return Trend(recent, min(best, recent), level, steady_version, 0, mean_change, trough_version)
+    has_increased = level > trend.last_level + _MAX_STEADY_INCREASE
+    trend = structs.replace(
+        trend, last_level=level, increase_count=trend.increase_count + has_increased
+    )
+    if level > min(recent + _MAX_RECENT_INCREASE, best + _MAX_TOTAL_INCREASE):
+        return structs.replace(trend, worse_round_count=trend.worse_round_count + 1)
+    recent += (_IMPROVEMENT_RATE if level < recent else _WORSENING_RATE) * (level - recent)
+    if has_increased:
+        return structs.replace(
+            trend, recent_level=recent, best_level=min(best, recent), worse_round_count=0
+        )
+    earlier_versions = (*trend.earlier_versions, trend.steady_version)[-_HIDDEN_ROUND_COUNT:]
+    return Trend(recent, min(best, recent), level, version, 0, earlier_versions)

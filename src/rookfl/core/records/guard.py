@@ -13,10 +13,10 @@ class Trend(Struct, frozen=True, array_like=True):
     # The last version that was worse than neither the recent level nor its predecessor.
     steady_version: int
     worse_round_count: int = 0
-    # The moving average of the absolute change between consecutive rounds, once it is measured.
-    mean_change: float | None = None
-    # The last version whose level did not exceed its predecessor's. Gradual harm began after it.
-    trough_version: int | None = None
+    # The last steady versions before `steady_version`, the oldest first.
+    earlier_versions: tuple[int, ...] = ()
+    # The rounds since `steady_version` that were clearly worse than their predecessors.
+    increase_count: int = 0
 
 
 class Rise(Struct, frozen=True):

@@ -301,7 +301,7 @@ def test_slow_decline_accumulates_while_another_metric_improves():
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("factors", [(0.94, 0.5), (0.98, 0.94, 0.83, 0.5)])
+@pytest.mark.parametrize("factors", [(0.94, 0.6, 0.4), (0.99, 0.95, 0.83, 0.6, 0.4)])
 def test_last_good_version_omits_the_first_harmful_round(factors, seed):
     """The harm grows with each round."""
 
