@@ -3,13 +3,15 @@
 import json
 import re
 import secrets
+import shutil
 import string
 from pathlib import Path
 
 import pytest
 import tomli_w
 
-from rookfl.core.config import MANAGED_KEYS
+from rookfl.client import OperatorClient, RetryableError
+from rookfl.core.config import MANAGED_KEYS, JobConfig
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.job_config import export_table
 from testkit.clusters import create_operator
@@ -150,17 +152,18 @@ async def test_job_starts_from_a_version_that_the_same_file_prunes(portfolio, tr
     }
     trial = {"source": {"job_id": job.job_id, "version": 1}}
 
-    # The new job needs the arm that the pruning update gives up, so no order works.
+    # The new job needs the arm that the pruning update gives up.
     arms = {"arm": [0, 50]}, {"arm": [50, 100]}
     jobs = {
         "@old": table | {"targeting": table["targeting"] | arms[0]},
         "@trial": trial | {"targeting": table["targeting"] | arms[1]},
     }
-    output = await portfolio.apply_text(tomli_w.dumps({"jobs": jobs}), expected_code=1)
-    assert "would delete version 1 before job 'trial' can start from it" in output
-    assert await portfolio.read_configs() == {"old": config}
-
-    await portfolio.apply_text(tomli_w.dumps({"jobs": {"@old": table, "@trial": trial}}))
+    steps = json.loads(await portfolio.apply_text(tomli_w.dumps({"jobs": jobs}), "--json"))
+    assert [(step["job_id"], *step["changes"]) for step in steps] == [
+        ("old", "targeting"),
+        ("trial",),
+        ("old", "retention"),
+    ]
     created = await portfolio.operator.get_job(portfolio.prefix + "trial")
     source = await portfolio.operator.get_version(job.job_id, 1)
     assert created.latest.model_digest == source.model_digest
@@ -177,3 +180,13 @@ async def test_routes_that_overflow_the_entry_job_are_refused_before_any_write(p
     output = await portfolio.apply_text(text, expected_code=1)
     assert "routed jobs' targeting of job 'keyboard'" in output and "limit is 131072" in output
     assert await portfolio.read_configs() == {}
+
+
+async def test_plan_needs_disk_space_for_all_new_models(portfolio, transport):
+    arguments = portfolio.cluster.operator_urls, portfolio.cluster.operator_token, transport
+    operator = OperatorClient(*arguments, retry_timeout_seconds=1)
+    configs = {f"{portfolio.prefix}{index}": JobConfig() for index in range(100)}
+    model_size = shutil.disk_usage(portfolio.cluster.directory).free // 50
+    assert await operator.plan_portfolio(configs, model_sizes={next(iter(configs)): model_size})
+    with pytest.raises(RetryableError, match="above min_free_disk_bytes"):
+        await operator.plan_portfolio(configs, model_sizes=dict.fromkeys(configs, model_size))

@@ -77,3 +77,11 @@ def test_part_above_its_limit_may_shrink_but_not_grow(limit, change):
     for before, after in ((None, large), (small, large), (large, larger)):
         with pytest.raises(RefusalError, match=f"the limit is {limit};"):
             record_sizes.check_record_growth(before, after)
+
+
+def test_first_releases_of_the_routed_jobs_need_no_further_room():
+    routes = {f"{index:063}": create_targeting(1024) for index in range(256)}
+    entry = structs.replace(create_job(), routes=routes)
+    record_sizes.check_record_growth(
+        entry, structs.replace(entry, releasing_route_ids=tuple(routes))
+    )

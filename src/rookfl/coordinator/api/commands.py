@@ -161,12 +161,12 @@ class JobCommands:
         check_live_settings(job, config)
 
     async def check_creation(
-        self, job_id: str, config: JobConfig, model_size: int
+        self, job_id: str, config: JobConfig, model_size: int, stored_size: int = 0
     ) -> tuple[Tombstone, dict[str, bytes | None]]:
         """Run the checks that only a new job must pass, and return `read_tombstone`'s result."""
         check_new_job(config)
         check_upgraded(self._view.snapshot)
-        if reason := self._replicator.find_disk_shortage(config, model_size):
+        if reason := self._replicator.find_disk_shortage(config, model_size, stored_size):
             raise UnavailableError(reason)
         tombstone, expected = await read_tombstone(self._view.store, job_id)
         if config.query and tombstone.last_version:

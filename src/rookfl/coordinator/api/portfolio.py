@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from aiohttp import web
@@ -27,7 +27,7 @@ from rookfl.core.privacy.floor import PrivacyFloor
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.settings.source import SourceConfig, remove_provenance
+from rookfl.core.settings.source import remove_provenance
 from rookfl.core.versions.publication import create_initial_version
 from rookfl.node.http import create_json_response
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -59,21 +59,33 @@ class PortfolioPlanner:
         self._coordinator.view.check_readiness()
         snapshot = await self._coordinator.view.read()
         snapshot.check_readable_jobs("a portfolio")
-        steps, writes = {}, {}
+        configs = {}
         for job_id, table in portfolio.jobs.items():
             with _name_job(parse_job_id(job_id)):
-                config = convert_job_config(table)
+                configs[job_id] = convert_job_config(table)
+        new_configs = [config for key, config in configs.items() if key not in snapshot.jobs]
+        source_ids = {config.source.job_id for config in new_configs if config.source}
+        writes, last_steps, stored_size = {}, [], 0
+        for job_id, config in configs.items():
+            step = JobChange(job_id, is_new=True)
+            with _name_job(job_id):
                 if job := snapshot.jobs.get(job_id):
-                    steps[job_id] = step = await self._plan_update(snapshot, job, config)
+                    step = await self._plan_update(snapshot, job, config)
                 else:
-                    await self._check_creation(snapshot, job_id, config, portfolio)
-                    steps[job_id] = step = JobChange(job_id, is_new=True)
+                    stored_size += await self._check_creation(
+                        job_id, config, portfolio, stored_size
+                    )
+            if job_id in source_ids and "retention" in step.changes:
+                # The new policy could delete the source's model, at once or with a later version.
+                step, retention_step = _split_retention(step)
+                last_steps.append(retention_step)
+            elif not (step.is_new or step.changes):
+                last_steps.append(step)
             if step.is_new or step.changes:
                 writes[job_id] = _Write(step, config)
         now = self._coordinator.view.clock.get_time()
         job_ids = await asyncio.to_thread(_order_writes, snapshot, writes, now)
-        job_ids += [job_id for job_id in steps if job_id not in writes]
-        return create_json_response([steps[job_id] for job_id in job_ids])
+        return create_json_response([*(writes[job_id].step for job_id in job_ids), *last_steps])
 
     async def _plan_update(self, snapshot: Snapshot, job: Job, config: JobConfig) -> JobChange:
         live = job.next_config or job.config
@@ -87,8 +99,9 @@ class PortfolioPlanner:
         return JobChange(job.job_id, False, changes, previous)
 
     async def _check_creation(
-        self, snapshot: Snapshot, job_id: str, config: JobConfig, portfolio: Portfolio
-    ) -> None:
+        self, job_id: str, config: JobConfig, portfolio: Portfolio, stored_size: int
+    ) -> int:
+        """Return the size of the job's model. `stored_size` is that of the earlier new jobs."""
         commands, model_size = self._coordinator.commands, portfolio.model_sizes.get(job_id, 0)
         if source := config.source:
             view, replicator = self._coordinator.view, self._coordinator.replicator
@@ -101,9 +114,10 @@ class PortfolioPlanner:
                 create_initial_version, job_id, config, model, metadata
             )
             model_size = version.record.model_size
-        check_cluster_support(snapshot, config)
+        check_cluster_support(self._coordinator.view.snapshot, config)
         await commands.check_optimizer(config)
-        await commands.check_creation(job_id, config, model_size)
+        await commands.check_creation(job_id, config, model_size, stored_size)
+        return model_size
 
 
 class _Write(NamedTuple):
@@ -124,8 +138,8 @@ def _order_writes(snapshot: Snapshot, writes: Mapping[str, _Write], now: float) 
     final_jobs = {key: write.derive_job(jobs.get(key), floor, now) for key, write in writes.items()}
     for job in final_jobs.values():
         _check_relations(jobs | final_jobs, job)
-    # A new retention policy also deletes models later, so a job with a source comes first.
-    pending = dict(sorted(writes.items(), key=lambda item: not _get_new_source(item[1])))
+    # A source's present policy keeps deleting models, so the jobs that have one come first.
+    pending = dict(sorted(writes.items(), key=lambda item: not item[1].config.source))
     job_ids = []
     while pending:
         errors, pending_count = [], len(pending)
@@ -133,7 +147,6 @@ def _order_writes(snapshot: Snapshot, writes: Mapping[str, _Write], now: float) 
             try:
                 with _name_job(job_id):
                     job = write.derive_job(jobs.get(job_id), floor, now)
-                    _check_sources(job, pending.values())
                     changed_jobs = simulate_job_write(jobs, job)
             except RefusalError as error:
                 errors.append(error)
@@ -146,19 +159,17 @@ def _order_writes(snapshot: Snapshot, writes: Mapping[str, _Write], now: float) 
     return job_ids
 
 
-def _get_new_source(write: _Write) -> SourceConfig | None:
-    return write.config.source if write.step.is_new else None
+def _split_retention(step: JobChange) -> tuple[JobChange, JobChange]:
+    """Return the change of every other key, and that of `retention`."""
 
+    def select_keys(is_retention: bool) -> JobChange:
+        changes, previous = (
+            {key: value for key, value in table.items() if (key == "retention") == is_retention}
+            for table in (step.changes, step.previous)
+        )
+        return JobChange(step.job_id, False, changes, previous)
 
-def _check_sources(job: Job, pending: Iterable[_Write]) -> None:
-    for write in pending:
-        source = _get_new_source(write)
-        if source and source.job_id == job.job_id and not job.retained.has_model(source.version):
-            raise RefusalError(
-                ErrorCode.INVALID_CONFIG,
-                f"its retention would delete version {source.version} before job "
-                f"{write.step.job_id!r} can start from it",
-            )
+    return select_keys(False), select_keys(True)
 
 
 def _explain_deadlock(job_ids: list[str], errors: list[RefusalError]) -> RefusalError:

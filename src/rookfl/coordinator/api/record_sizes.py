@@ -10,6 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from rookfl.core.records.releases import Release
+from rookfl.core.rounds.dependencies import get_routed_job_ids
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
@@ -24,7 +25,8 @@ _LIMITED_PARTS: tuple[tuple[str, Callable[[Job], object], int, str], ...] = (
     ("targeting", lambda job: job.targeting, MAX_TARGETING_SIZE, "shorten its lists"),
     (
         "copies of the routed jobs' targeting",
-        lambda job: (job.routes or {}, job.earlier_routes or {}, job.releasing_route_ids or ()),
+        # A routed job's first release adds its ID to `releasing_route_ids`.
+        lambda job: (job.routes or {}, job.earlier_routes or {}, get_routed_job_ids(job)),
         MAX_ROUTES_SIZE,
         "shorten their lists, or route fewer jobs from it",
     ),

@@ -1,6 +1,7 @@
 """Tells a rotation of `release.key` from an outdated file (journal/release-key.md)."""
 
 import asyncio
+import contextlib
 import logging
 from pathlib import Path
 
@@ -58,8 +59,10 @@ class ReleaseKey:
             await self._view.commit({record_key: content}, {record_key: [*history, entry]})
             return await self.load_key()
         if text != self._saved_text:
-            await asyncio.to_thread(write_private_file, self._saved_file, text)
-            self._saved_text = text
+            # The node reports a failing disk itself, and the next call tries again.
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(write_private_file, self._saved_file, text)
+                self._saved_text = text
         return key
 
     def _read_file(self) -> tuple[str, Ed25519PrivateKey | None]:
@@ -67,7 +70,7 @@ class ReleaseKey:
             return "", None
         try:
             return (text := read_secret(self._key_file)), parse_signing_key(text)
-        except (ConfigError, ValueError) as error:
+        except (ConfigError, OSError, ValueError) as error:
             message = f"{self._view.node.name} cannot sign with {self._key_file}: {error}"
             raise UnavailableError(message) from error
 

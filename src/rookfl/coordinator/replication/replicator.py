@@ -164,9 +164,11 @@ class BlobReplicator:
         ready_nodes = self._view.snapshot.get_ready_nodes("coordinator")
         return len(ready_nodes) >= len(self._coordinator_urls)
 
-    def find_disk_shortage(self, config: JobConfig, model_size: int) -> str | None:
-        """Return the reason if no majority of the coordinators has room for another version."""
-        size = estimate_version_sizes(config, model_size).total_bytes
+    def find_disk_shortage(
+        self, config: JobConfig, model_size: int, stored_size: int = 0
+    ) -> str | None:
+        """Return the reason if no majority has room for `stored_size` and another version."""
+        size = stored_size + estimate_version_sizes(config, model_size).total_bytes
         available = self._view.snapshot.get_available_disk_bytes()
         names = [name for name, available_bytes in available.items() if available_bytes < size]
         if 2 * len(names) < len(self._coordinator_urls):

@@ -50,3 +50,9 @@ async def test_outdated_key_signs_nothing_and_the_pinned_key_survives(create_clu
         assert saved_file.read_text() == second_key
         await check_served_release()
     await adopt_key(f"Used again on purpose.\n{first_key}")
+
+    # The copy cannot be written, as on a failing disk.
+    saved_file.unlink()
+    saved_file.mkdir()
+    key_file.write_text(create_signing_key())
+    await job.operator.release_version(job.job_id, 0, skip_gate=True)
