@@ -31,7 +31,7 @@ from rookfl.core.outlier_verdicts import (
     find_outlier_cause,
     is_distinctive,
 )
-from rookfl.core.records.manifest import Manifest, RoundPlan, UpdateEntry
+from rookfl.core.records.manifest import Manifest, NormBounds, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import (
     POOLED_APP_VERSION,
     OutlierCount,
@@ -63,6 +63,8 @@ _MIN_NEW_BUILD_SHARE = 0.95
 # Few updates of a mildly broken build are rejected, but the rest are far above the third quartile.
 _MIN_PARTLY_REJECTED_SHARE = 0.02
 _MAX_UNCHANGED_SHARE = 2 / 3
+# A larger group would set the third quartile, so `NormBounds.min_norm_limit` does not excuse it.
+_MAX_MINORITY_SHARE = 0.25
 _TRAINING_DIGEST_LENGTH = 16
 
 
@@ -122,6 +124,7 @@ def select_reference_updates(
     previous_limits: OutlierLimits | None,
     entries: Collection[UpdateEntry],
     outliers: Collection[OutlierEntry],
+    bounds: NormBounds | UnsetType,
 ) -> tuple[Collection[UpdateEntry], Collection[OutlierEntry]]:
     """Return the updates from which the next round's limits and clip norm are computed.
 
@@ -133,7 +136,10 @@ def select_reference_updates(
         return entries, outliers
     if limits.training_digest != digest_training(config):
         return entries, outliers
-    rule = OutlierRule("none", limits, False, limits.min_weights_norm)
+    large_count = sum(entry.norm > limits.max_norm for entry in entries)
+    is_minority = large_count < _MAX_MINORITY_SHARE * len(entries)
+    applied_limits = raise_norm_limit(limits, bounds) if is_minority else limits
+    rule = OutlierRule("none", applied_limits, False, limits.min_weights_norm)
     accepted = [entry for entry in entries if not find_outlier_cause(rule, entry)]
     unchanged = select_unchanged_updates(rule, accepted)
     upload_count = len(entries) + sum(entry.cause != "weights" for entry in outliers)
@@ -185,6 +191,15 @@ def compute_norm_limit(norms: Collection[float], min_ratio: float = _MIN_NORM_RA
     spread = high_norm / low_norm
     # Unlike `**`, a product has the same bits on every machine.
     return high_norm * max(min_ratio, spread * spread * spread)
+
+
+def raise_norm_limit(
+    limits: OutlierLimits | None, bounds: NormBounds | UnsetType
+) -> OutlierLimits | None:
+    """Return the limits that a round applies."""
+    if not (limits and bounds):
+        return limits
+    return structs.replace(limits, max_norm=max(limits.max_norm, bounds.min_norm_limit))
 
 
 def find_exceeded_limit(

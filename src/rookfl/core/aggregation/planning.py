@@ -18,6 +18,7 @@ from rookfl.core.aggregation.outliers import (
     create_outlier_rule,
     find_exceeded_limit,
     list_app_versions,
+    raise_norm_limit,
     select_reference_updates,
 )
 from rookfl.core.aggregation.secure_scales import (
@@ -132,7 +133,8 @@ def create_unweighted_plan(
     clip_norm = config.clip_norm
     if config.adaptive_clipping:
         clip_norm = min(clip_norm, state.clip_norm)
-    rule = create_outlier_rule(config, state.outlier_limits, sum(cell_counts.values()), relaxation)
+    limits = raise_norm_limit(state.outlier_limits, state.norm_bounds)
+    rule = create_outlier_rule(config, limits, sum(cell_counts.values()), relaxation)
     strata = {name: StratumPlan(count, 1) for (name, _), count in sorted(cell_counts.items())}
     return RoundPlan(
         clip_norm,
@@ -197,12 +199,9 @@ def advance_norm_limits(
 ) -> LearningState:
     """Return `state` with the next clip norms and outlier limits."""
     references, rejected = select_reference_updates(
-        config, state.outlier_limits, measured, outliers
+        config, state.outlier_limits, measured, outliers, state.norm_bounds
     )
     limits = compute_outlier_limits(config, plan.outlier_rule, references, rejected)
-    if limits and state.norm_bounds:
-        max_norm = max(limits.max_norm, state.norm_bounds.min_norm_limit)
-        limits = structs.replace(limits, max_norm=max_norm)
     if limits and are_norms_anonymous:
         # If some norms have changed, any new app version may be the cause.
         previous = state.outlier_limits if len(references) < len(measured) else None
@@ -216,5 +215,5 @@ def advance_norm_limits(
     )
     if config.privacy:
         return state
-    bounds = advance_norm_bounds(state, references, find_exceeded_limit(limits, measured, outliers))
-    return structs.replace(state, norm_bounds=bounds)
+    limit = find_exceeded_limit(raise_norm_limit(limits, state.norm_bounds), measured, outliers)
+    return structs.replace(state, norm_bounds=advance_norm_bounds(state, references, limit))

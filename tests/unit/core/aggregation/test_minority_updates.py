@@ -177,3 +177,15 @@ def test_default_job_keeps_a_class_that_most_rounds_lack():
     gap = train_rare_class(*arguments, optimizer={}, **settings)
     with expect_bug():
         assert gap > -3
+
+
+@pytest.mark.parametrize("broken_count", [12, 24])
+def test_broken_build_below_the_first_norm_limit_sets_no_clip_norm(broken_count):
+    job, deltas = Job(), [0.01 * delta for delta in HONEST_DELTAS]
+    job.run_attempt(HONEST_DELTAS)
+    job.run_attempt(deltas)
+    clip_norms = []
+    for _ in range(4):
+        job.run_attempt(deltas[broken_count:] + HONEST_DELTAS[:broken_count])
+        clip_norms.append(job.manifest.plan.clip_norm)
+    assert clip_norms == sorted(clip_norms, reverse=True)
