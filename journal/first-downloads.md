@@ -2,6 +2,8 @@
 
 ## Version 0
 
+These copies [harmed trained models](bugs/trained-model-gets-coarse-first-copy.md), and are deleted. Commit deead80c has them.
+
 On a real cluster with the 8 MB preset and 6,000 invited phones, round 1 opened 21 s after its invitation, and
 the first four cohorts downloaded 48 GB. Grids are multiples of a version's [last step](difference-downloads.md).
 Version 0 has none, so every cohort prefetched its plain copy: 7.7 bits per value, or 16 s at 1 Mbit/s.

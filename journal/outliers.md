@@ -1,5 +1,7 @@
 # Rejecting the updates of faulty devices
 
+The clipping below is that of formats 3 to 6. [Its replacement](minority-clipping.md) keeps an honest minority, and bounds a fault less tightly.
+
 ## The problem
 
 With 1% of the phones uploading their trained weights, 0.3.0's benchmark ended at 3 to 6% instead of 56%.

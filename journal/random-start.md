@@ -1,5 +1,7 @@
 # Fewer rounds from a random model
 
+Format 7 has deleted [the first bias](bugs/scaled-logits-break-first-step.md) and [the test for an accuracy of 0](bugs/zero-accuracy-starts-trained-model-fast.md).
+
 ## Problem
 
 The synthetic benchmark needed about 30 rounds, and half of its time needs about 20. The [published average](published-average.md) was off because it did not help the real-text LSTM.

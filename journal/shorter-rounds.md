@@ -83,6 +83,8 @@ A coarser grid is the remaining lever. In a prototype, spacing 4 saved 8 s by ro
 
 ## The first two rounds
 
+This rule is deleted, with [the guess that a model is random](bugs/trained-model-gets-coarse-first-copy.md).
+
 Nothing hides the first cohorts' prefetch, and the second cohort's file is the larger one. [Opening early](cold-start.md#opening-before-the-slow-phones-are-ready-rejected) had failed because the late phones lengthened later rounds,
 which [they no longer do](closing-from-arrivals.md). A random model's first two rounds now leave half of their spare devices, by default a quarter of the cohort, to finish their prefetch in the open round.
 Those devices are still assigned, and count if they are in time.

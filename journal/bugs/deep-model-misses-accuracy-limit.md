@@ -10,11 +10,28 @@ python -m benchmarks.generality tiers-0-lstm --seed 8821 --rounds 180 --arms '' 
 
 With format 6's shorter early budgets it ends at 49.84, a gap of 3.48, in one run. It had 50.17 before them, and 50.08 with [`accelerated_optimizer`](../published-average.md) and an earlier draft of them.
 With the [rules for a random start](../random-start.md) it ends at 49.92, a gap of 3.40. It is flat from round 145, with 145,000 effective examples per round.
-At 5ce8351d it has 49.90, a gap of 3.42. [The oracle's weights at full work](../real-text-targets.md#the-deep-model) have a gap of 1.67, so the optimizer is not the limit in this case.
+At 5ce8351d it has 49.90, a gap of 3.42. [The oracle's weights at full work](../real-text-targets.md#the-deep-model) have a gap of 1.67, but they know the dialects.
 With pooled gradients, a search of 88 settings gained `slow-text-1-lstm` only about 0.5 points by round 40.
 
 With `--seed 4409`, 12 of 45 cases of 0.5.0 were over 3 points behind at round 60, the worst 7.9, and 0.4.0 had 9 and 5.8. At 91b1a7c, 11 of those 45 are, the worst 8.6 (`slow-text-1-lstm`),
 and 15 of all 65.
+
+## The budgets cost, and the weights do not
+
+`tiers-0-lstm` with the arithmetic of format 7, in one paired run each. The baseline has 53.32.
+
+| Weights | Work | Round 60 | Round 180 | Gap | Simulated seconds |
+|---|---|---|---|---|---|
+| Default | Default | 46.86 | 49.94 | 3.38 | 10,443 |
+| Default | `short_round_count = 0` | 47.55 | 50.01 | 3.31 | 13,541 |
+| Default | Every finisher's, until the deadline | 47.65 | 50.35 | 2.97 | 27,907 |
+| The true dropout rates, for the pooled text | The same | 48.24 | 50.45 | 2.87 | 27,907 |
+
+**Wrong guess: that the oracle's 51.65 showed a fault of the weights.** That oracle knows the dialects and weights them equally, as the test does, whereas the baseline trains on the pooled text.
+An exact correction of the dropout gains only 0.1 points. The short budgets cost 0.4, which this model never regains, because its rate decays meanwhile.
+
+Without short budgets the case ends at its limit, within the noise of a run, and round 60 takes 4,520 s instead of 1,422. So that was not made the default.
+The remaining 2.9 points are the optimizer's. A schedule that advances with the examples instead of the rounds is untried.
 
 ## The cause of the loss against 0.4.0
 

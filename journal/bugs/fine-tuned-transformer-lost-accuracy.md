@@ -5,6 +5,9 @@ Status: open
 `pretrained-3-transformer` of seed 8821 had 51.75 at round 180 with commit 29126daf, against 52.55 in [format 6's first table](../format-6-runs.md) and 49.67 with d4def0b. A faster default may cost at most 0.5 points.
 It has 52.23 with commit 9a55606d, which may be noise, since other cohorts change round 100 by 0.7.
 
+**With format 7 it has 49.43,** because the benchmark's cohorts now give an early false alarm. That is chance: with two other sequences of cohorts, round 50 has 45.99 and 46.98,
+against 46.26 and 46.98 with the earlier clipping, and none of those has an alarm.
+
 **The cause** is a false alarm of the [rule for biased deltas](../biased-deltas.md), which the first table predates. While the model leaves its plateau, its agreement stays near 0.3, as it does with Adam on the devices.
 A tensor's predicted decreases then sum to up to 9 times their maximum, where the limit is 4, and it returns to d4def0b's bounds for good.
 
@@ -32,14 +35,15 @@ So a late alarm costs about 0.3 points, and an early one most of format 6's gain
 
 That lag comes with the short rounds. Round 60 has 51.09 with `short_round_count = 0`, and 50.90 with `download_differences = false`. Each lengthens the rounds and removes the coarse copies, and those two effects were not separated.
 
-**What was tried.** Both changes fail tests of Adam in `tests/unit/core/optimizers/test_penalized_fine_tuning.py`.
+**What was tried.** All three changes fail tests of Adam in `tests/unit/core/optimizers/test_penalized_fine_tuning.py`.
 
 | Change | Result |
 |---|---|
 | A limit of 10 | The embeddings grow 4.8 times, and the absent words lose 7.9 points against format 5 |
 | A step whose agreement exceeds 0.5 adds nothing | With an L1 penalty, the gain over format 5 falls from over 10 points to 2 |
+| A step adds nothing while the reported loss falls by half of its usual multiple of the predicted decrease | The transformer has 46.02 at round 70 instead of 43.57. With Adam, the embeddings grow 3.6 times, and the absent words lose 7.9 points |
 
-Try the reported loss next: its fall per predicted decrease separated Adam from SGD.
+The loss does separate the cases: that multiple falls from 15 to 6 in the transformer, and from 9 to 2 or less with Adam. But with Adam it probably shows the bias too late, since the comparison needs several noisy rounds.
 
-To reproduce the late alarm, run `python -m benchmarks.generality.regression DIRECTORY 8821-pretrained-3-transformer`. That takes 9 core-minutes.
+To reproduce the alarm, run `python -m benchmarks.generality.regression DIRECTORY 8821-pretrained-3-transformer`. That takes 9 core-minutes.
 `test_true_gradients_on_a_long_slope_are_not_taken_for_a_bias` in the same test file shows the false alarm on one matrix, as an expected failure. Its error after 60 rounds is 6.1, and 0.4 without the rule.

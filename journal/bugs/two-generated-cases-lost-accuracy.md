@@ -12,6 +12,15 @@ A faster default may cost at most 0.5 points. These cases of seed 6173 miss that
 Both are flat from round 40, so the optimizer's speed is not the cause. The first table already had half of each loss.
 In `slow-text-3-bilinear`, the first five of twelve dialects lose 1.0 to 2.2 points, and the last two gain 0.3 and 0.8.
 
-That suggests the weights, as in [`converged-0-bigram`](../format-6-runs.md#converged-0-bigram), but no paired run has tested it. Try the [weight quorum's](../weight-quorum.md) higher cap first, and then the [shorter rounds](../shorter-rounds.md).
+**The cause is mostly the [weight quorum's](../weight-quorum.md) higher cap,** which lowers the effective update count by a quarter to a third. These are paired runs of format 7:
 
-To reproduce it, run `python -m benchmarks.generality.regression DIRECTORY 6173-slow-text-3-bilinear 6173-scale-0-bigram`. Each takes 9 core-minutes, so no test shows the bug.
+| Case | Round 180 | Rounds 51 to 100 | The same without the higher cap | d4def0b at round 180 |
+|---|---|---|---|---|
+| `slow-text-3-bilinear` | 55.13 | 54.99 | 55.39 | 55.51 |
+| `scale-0-bigram` | 53.26 | 53.46 | 53.73 | 53.86 |
+
+So only the second case still misses the limit, and its late versions vary by about 0.15. The cap stays, because few heavy writers lose 3 points without it.
+A cap that depends on how much the heavy devices' deltas differ from the others' is untried.
+
+To reproduce it, run `python -m benchmarks.generality.regression DIRECTORY 6173-slow-text-3-bilinear 6173-scale-0-bigram`. Each takes 9 core-minutes.
+`test_converged_case_loses_at_most_half_a_point` in `tests/integration/benchmarks/test_accuracy_limit.py` runs 40 rounds of the second. It is an expected failure, but not a strict one, since it misses by only 0.08 and another processor rounds differently.
