@@ -6,7 +6,7 @@ An independent tester (a model) audited the journal: with flipped updates from v
 
 **Cause.** The optimizer's momentum makes the harm grow. Its first rounds change a mean by less than the noise between cohorts, and the devices still find them better than the reference of 10 rounds earlier.
 
-**Fix.** If a mean rises by over a tenth in at least two rounds of a series, the guard checks and names the version three rounds before the last steady one. A single step still names the version right before it.
+**Fix.** If a mean rises by over a tenth in at least two rounds of a series, the guard checks and names the version three rounds before the last steady one, or a later one if that is over a tenth worse. A single step still names the version right before it.
 [The attempts](../paired-guard.md#harm-that-grows).
 
 **Cost and limits.** Such a rollback discards up to three good rounds, 0.2 to 0.6 points in the measured runs. The trends keep three more models, so the groups' references may have 14 versions instead of 16.

@@ -74,12 +74,7 @@ def list_needed_versions(state: GuardState) -> set[int]:
         *(reference.version for reference in state.references.values()),
         *map(_get_oldest_version, state.references.values()),
         *_list_steady_versions(state),
-        *(
-            v
-            for groups in state.trends.values()
-            for x in groups.values()
-            for v in x.earlier_versions
-        ),
+        *(v for item in state.trends.values() for x in item.values() for v, _ in x.steady_levels),
         *(rise.previous_version for rise in (state.rise, state.alert) if rise),
         *list_scored_versions(state),
         *state.due_versions,

@@ -77,9 +77,7 @@ def find_rise(trends: Trends, version: int) -> Rise | None:
 
 def _get_version_before_rise(trend: Trend) -> int:
     is_growing = trend.increase_count > 1
-    return (
-        min((trend.steady_version, *trend.earlier_versions)) if is_growing else trend.steady_version
-    )
+    return trend.steady_levels[0][0] if is_growing and trend.steady_levels else trend.steady_version
 
 
 def _advance_trend(trend: Trend | None, version: int, level: float) -> Trend:
@@ -98,5 +96,7 @@ def _advance_trend(trend: Trend | None, version: int, level: float) -> Trend:
         return structs.replace(
             trend, recent_level=recent, best_level=min(best, recent), worse_round_count=0
         )
-    earlier_versions = (*trend.earlier_versions, trend.steady_version)[-_HIDDEN_ROUND_COUNT:]
-    return Trend(recent, min(best, recent), level, version, 0, earlier_versions)
+    # A version that is clearly worse would hide the harm from a check.
+    earlier = (x for x in trend.steady_levels if x[1] <= level + _MAX_STEADY_INCREASE)
+    steady_levels = (*earlier, (version, level))[-1 - _HIDDEN_ROUND_COUNT :]
+    return Trend(recent, min(best, recent), level, version, 0, steady_levels)

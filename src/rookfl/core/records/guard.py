@@ -13,8 +13,8 @@ class Trend(Struct, frozen=True, array_like=True):
     # The last version that was worse than neither the recent level nor its predecessor.
     steady_version: int
     worse_round_count: int = 0
-    # The last steady versions before `steady_version`, the oldest first.
-    earlier_versions: tuple[int, ...] = ()
+    # The last steady versions that are not clearly worse than `steady_version`, with their levels.
+    steady_levels: tuple[tuple[int, float], ...] = ()
     # The rounds since `steady_version` that were clearly worse than their predecessors.
     increase_count: int = 0
 

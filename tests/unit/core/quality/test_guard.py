@@ -315,6 +315,14 @@ def test_last_good_version_omits_the_first_harmful_round(factors, seed):
     assert job.job.retained.has_model(job.job.regression.last_good_version)
 
 
+def test_growing_harm_after_a_fast_improvement_names_the_best_version():
+    def get_factor(version):
+        return 0.5 ** min(version, 6) * 1.4 ** max(0, version - 6)
+
+    job = run_fleet([Cell("en", 1000, 20)], last_version=16, get_factor=get_factor)
+    assert job.job.regression.last_good_version == 6
+
+
 def test_goals_give_the_direction():
     settings = {"metrics": {"score": (0, 100)}, "metric_goals": {"score": "max"}}
     options = {"settings": settings, "metric": "score"}
