@@ -72,6 +72,12 @@ The rule had already gained five exceptions. Its premise was wrong: a device tha
 | End a round once its aborts make the quorum impossible | It is sound, but does not help against silent dropout, which is the usual kind. It was not built. |
 | **Delete the leases** | A round without its quorum ends at its deadline, or once every invited device has reported. The clients send no renewal, and servers ignore `renews_lease`. |
 
+The same mistake was in the seal: a closed round that had lost its uncommitted quorum reopened only while some aggregator was alive. On the virtual clock, 30 s without etcd at all aggregators cost that attempt.
+It now reopens and waits for them.
+
+The fault test had missed all of this, because its phones never declared `renews_lease` and no fault separated a node from the clients alone. `scripts/silent_devices.toml` has such faults,
+and the checker reports any round that lacks its quorum before its deadline while a member has not reported.
+
 **The cost.** On the virtual clock, with 100 invited, a quorum of 50, 49 updates and the default deadline, the attempt takes 150.2 s instead of 14.5 s. The other rounds take 4.9 to 5.0 s with both.
 At 40% silent dropout that is 1.7% of the rounds of a fleet of 100, so by calculation the mean round grows from 5.1 to 7.4 s. With 300 invited it is 0.02% of the rounds, and a larger fleet's cohort also grows after a miss.
 If much of a fleet leaves during a round, that round waits for its deadline too, where two versions were 31 s apart at full size. That was not measured again. Its invited cohorts are still replaced at once.

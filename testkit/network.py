@@ -84,6 +84,12 @@ class Network:
         for source, rules in commands.items():
             _run_ip_commands(*rules, namespace=source)
 
+    def set_client_loss(self, name: str, *, is_lost: bool) -> None:
+        """Start or stop dropping the packets between the node and the clients, both ways."""
+        action = f"replace lladdr {_DROP_HARDWARE_ADDRESS}" if is_lost else "delete"
+        _run_ip_commands(f"neighbor {action} to {self.addresses[name]} dev bridge0")
+        _run_ip_commands(f"neighbor {action} to {CLIENT_ADDRESS} dev eth0", namespace=name)
+
     def add_delays(self, delays: Mapping[tuple[str, str], float]) -> list[int]:
         """Delay each (source, destination) link by its seconds, and return the delaying PIDs."""
         addresses = self.addresses

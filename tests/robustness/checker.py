@@ -53,6 +53,7 @@ _CHECKS = [
     update_checks.check_manifests,
     update_checks.check_replies,
     update_checks.check_attempts,
+    update_checks.check_early_abandonment,
     update_checks.check_array_reuse,
     update_checks.check_privacy,
     class_checks.check_device_classes,

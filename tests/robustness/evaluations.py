@@ -28,12 +28,12 @@ from rookfl.tensors import decode_tensors, encode_tensors
 from tests.robustness.history import CallCounts, Finding, HistoryWriter, get_time
 from tests.robustness.update_checks import Violations
 
-_PHONES_PER_INVITATION = 3
+PHONES_PER_INVITATION = 3
 _DROPOUT_PROBABILITY = 0.1
 # In every third round, the reports are spread over this multiple of `deadline_seconds`.
 _SLOW_ROUND_FACTOR = 1.5
 # Three attempts of four deadlines each, and a fault.
-_TIMEOUT_DEADLINE_COUNT = 15
+TIMEOUT_DEADLINE_COUNT = 15
 _BASE_LOSS = 10.0
 _TOLERANCE = 1e-3
 
@@ -44,11 +44,13 @@ Outcomes = dict[int, dict[int, str]]
 class EvaluationLoad:
     """A phone's loss is its own offset plus the sine of the change in the model's one value."""
 
+    job_suffix = "evaluated"
+
     def __init__(
         self, target: Target, config: JobConfig, operator: OperatorClient, transport: Transport
     ) -> None:
         self._target = target
-        self._job_id = f"{target.job_id}-evaluated"
+        self._job_id = f"{target.job_id}-{self.job_suffix}"
         self._config = config
         self._operator = operator
         self._transport = transport
@@ -59,10 +61,10 @@ class EvaluationLoad:
         operator, job_id = self._operator, self._job_id
         model = encode_tensors({"value": np.ones(1, np.float32)})
         await operator.create_job(job_id, self._config, model)
-        timeout_seconds = _TIMEOUT_DEADLINE_COUNT * self._config.deadline_seconds
+        timeout_seconds = TIMEOUT_DEADLINE_COUNT * self._config.deadline_seconds
         results, violations = [], []
         async with asyncio.TaskGroup() as group:
-            phone_count = _PHONES_PER_INVITATION * self._config.cohort_size
+            phone_count = PHONES_PER_INVITATION * self._config.cohort_size
             tasks = [group.create_task(self._run_phone(index)) for index in range(phone_count)]
             try:
                 while not end_event.is_set():

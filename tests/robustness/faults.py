@@ -302,6 +302,10 @@ class FaultInjector:
             for name in names:
                 cluster.network.set_random_loss(name, _LOSS_PERCENT)
                 undo.callback(cluster.network.set_random_loss, name, 0)
+        elif kind is FaultKind.PARTITION_CLIENTS:
+            for name in names:
+                cluster.network.set_client_loss(name, is_lost=True)
+                undo.callback(cluster.network.set_client_loss, name, is_lost=False)
         elif kind is FaultKind.SKEW_CLOCK:
             for name in names:
                 offset_seconds = self._generator.choice([-1, 1]) * self._generator.choice([20, 4e3])

@@ -39,6 +39,7 @@ from tests.robustness import hosts
 from tests.robustness.commands import CommandSender
 from tests.robustness.deltas import TIED_TENSORS, encode_initial_model, get_run_schema
 from tests.robustness.evaluations import EvaluationLoad
+from tests.robustness.gates import GateLoad
 from tests.robustness.history import AuditLog, Finding, HistoryWriter, LoadEnd, Run, get_time
 from tests.robustness.observer import HistoryFollower
 from tests.robustness.phones import DEFAULT_PHONES_PER_INVITATION, run_ineligible_phone, run_phones
@@ -201,7 +202,9 @@ async def _run_operator(
             writer.write_event(AuditLog(keys=keys[::-1]))
 
 
-async def _run_evaluations(settings: LoadSettings, run: Run, end_event: asyncio.Event) -> None:
+async def _run_evaluations(
+    settings: LoadSettings, run: Run, end_event: asyncio.Event, load_type: type[EvaluationLoad]
+) -> None:
     is_secure = run.config.secure_aggregation is not None
     arguments = _EVALUATION_COHORT_SIZE, run.config.deadline_seconds, None, None, is_secure
     config = create_scaled_config(*arguments)
@@ -215,8 +218,8 @@ async def _run_evaluations(settings: LoadSettings, run: Run, end_event: asyncio.
             transport,
             retry_timeout_seconds=_COMMAND_TIMEOUT_SECONDS,
         )
-        load = EvaluationLoad(settings.target, config, operator, transport)
-        await load.run_until(end_event, HistoryWriter(settings.history_directory, "evaluations"))
+        load = load_type(settings.target, config, operator, transport)
+        await load.run_until(end_event, HistoryWriter(settings.history_directory, load.job_suffix))
 
 
 async def _watch_job(operator: OperatorClient, run: Run, end_event: asyncio.Event) -> None:
@@ -288,6 +291,9 @@ def record_history(
     ] = False,
     has_evaluations: Annotated[
         bool, typer.Option("--evaluations", help="Add a job with evaluations, masked if this is.")
+    ] = False,
+    has_gates: Annotated[
+        bool, typer.Option("--gates", help="Add a job whose versions are released through a gate.")
     ] = False,
     compresses_history: Annotated[
         bool, typer.Option("--compress", help="A script's at_accepted_count then never holds.")
@@ -391,7 +397,9 @@ def record_history(
                 finished_hosts = await stack.enter_async_context(service)
             async with asyncio.TaskGroup() as group:
                 if has_evaluations:
-                    group.create_task(_run_evaluations(settings, run, end_event))
+                    group.create_task(_run_evaluations(settings, run, end_event, EvaluationLoad))
+                if has_gates:
+                    group.create_task(_run_evaluations(settings, run, end_event, GateLoad))
                 await _run_operator(settings, run, end_event, sends_commands)
             async with asyncio.timeout(_EXIT_TIMEOUT_SECONDS):
                 for _ in range(1, host_count):

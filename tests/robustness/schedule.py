@@ -39,6 +39,8 @@ class FaultKind(enum.StrEnum):
     # The target gets a copy of another coordinator's disk.
     COPIED_DISK = "copied_disk"
     ZEROED_LOG = "zeroed_log"
+    # Only scripts have it. The targets reach every node, and no client.
+    PARTITION_CLIENTS = "partition_clients"
 
 
 class Action(Settings, frozen=True):
@@ -97,6 +99,7 @@ _COORDINATOR_KIND_WEIGHTS = dict.fromkeys(FaultKind, 1) | {
     FaultKind.CORRUPT_RECORD: 0,
     FaultKind.COPIED_DISK: 0,
     FaultKind.ZEROED_LOG: 0,
+    FaultKind.PARTITION_CLIENTS: 0,
 }
 # An aggregator stores nothing durable.
 _AGGREGATOR_KIND_WEIGHTS = _COORDINATOR_KIND_WEIGHTS | {

@@ -382,6 +382,20 @@ def check_attempts(index: HistoryIndex) -> Violations:
             yield "P11", f"{subject} was abandoned although {cause}"
 
 
+def check_early_abandonment(index: HistoryIndex) -> Violations:
+    """P11: a round lacks its quorum before its deadline only if every member has reported."""
+    for attempt in index.attempts.values():
+        report = attempt.report
+        if not (report and report.sealed_at and is_abandoned_without_excuse(index, attempt)):
+            continue
+        clients = {item.client for item in attempt.replies if item.method == "DELETE"}
+        clients |= {upload.exchange.client for upload in attempt.uploads}
+        is_short = report.update_count < index.run.config.quorum
+        if is_short and report.sealed_at < report.deadline and len(clients) < report.invited_count:
+            cause = f"only {len(clients)} members had reported ({report})"
+            yield "P11", f"round {attempt.round_id} was abandoned early, although {cause}"
+
+
 def _find_valid_bases(index: HistoryIndex, attempt: Attempt) -> set[int]:
     """Return the version of the last earlier round, and the rollbacks that follow it."""
     if attempt.version is not None:

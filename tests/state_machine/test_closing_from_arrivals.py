@@ -166,6 +166,7 @@ def test_uncommitted_updates_count_toward_the_close(count):
         ("", ETCD, 30, Phase.PUBLISHED),
         ("aggregator", ETCD, 6, Phase.PUBLISHED),
         ("aggregator", "aggregator", 5, Phase.PUBLISHED),
+        ("aggregator", ETCD, 30, Phase.PUBLISHED),
         ("aggregator", ETCD, 1000, Phase.ABANDONED),
     ],
 )
@@ -189,9 +190,10 @@ def test_seal_waits_for_the_uncommitted_quorum_after_an_outage_at_the_close(
         environment.write_listeners.append(block_links_at_close)
         await is_closed.wait()
         asyncio.get_running_loop().call_later(seconds, environment.blocked_links.clear)
-        async with asyncio.timeout(40):
+        async with asyncio.timeout(40 if expected_phase is Phase.PUBLISHED else 100):
             round_, *_ = await fleet.wait_for_rounds(1)
         assert round_.phase is expected_phase
+        assert (round_.phase_started_at >= round_.deadline) == (expected_phase is Phase.ABANDONED)
 
     run_fleet(check_fleet)
 

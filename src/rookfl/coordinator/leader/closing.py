@@ -139,7 +139,7 @@ class RoundCloser:
         is_drained = all(head.is_drained or head.owner not in aggregators for head in heads)
         drain_seconds = _DRAIN_TIMEOUT_FACTOR * self._view.timeout_seconds
         progress = snapshot.get_progress(job.job_id)
-        can_reopen = active.can_reopen and aggregators and now < active.deadline
+        can_reopen = active.can_reopen and now < active.deadline
         is_complete = progress.report_count >= active.invited_count
         if can_reopen and not (is_complete or has_quorums(job.config, active.budget, progress)):
             # A new epoch discards the uncommitted updates, so it waits for owners that may commit.
