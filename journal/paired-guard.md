@@ -111,5 +111,5 @@ Version 30 costs only 0.2 to 0.8 points, and version 31 costs 2 to 5.
 | **Three rounds earlier, if the mean rises by a tenth at least twice** | 27, 27, 28, 27 |
 
 The first two passed their synthetic tests, and the guess behind both was wrong: no rule can find version 30 in means whose noise exceeds its effect. The third does not try, and keeps a margin.
-At first that margin was unconditional. On a cluster whose loss still halved with each round, the earlier version then hid the harm, and the guard named version 8 instead of 4. It now ends at a version that is a tenth worse.
+At first that margin was unconditional. On a cluster whose loss still halved with each round, the earlier version then hid the harm, and the guard named version 8 instead of 4. It now ends at a version that is a tenth worse, and the four runs name 27, 24, 28 and 27.
 The first row ran on a slightly earlier optimizer. Pairs of consecutive versions would be exact, but each is another check before the pause, and was not built.

@@ -9,7 +9,7 @@ An independent tester (a model) audited the journal: with flipped updates from v
 **Fix.** If a mean rises by over a tenth in at least two rounds of a series, the guard checks and names the version three rounds before the last steady one, or a later one if that is over a tenth worse. A single step still names the version right before it.
 [The attempts](../paired-guard.md#harm-that-grows).
 
-**Cost and limits.** Such a rollback discards up to three good rounds, 0.2 to 0.6 points in the measured runs. The trends keep three more models, so the groups' references may have 14 versions instead of 16.
+**Cost and limits.** Such a rollback discards good rounds, one to five in the measured runs. The trends keep three more models, so the groups' references may have 14 versions instead of 16.
 Harm that no mean shows for over three rounds, or that a periodic check meets in those rounds, can still be in the named version. It is then within the guard's tolerance of the earlier reference.
 
 **Test.** `test_last_good_version_omits_the_first_harmful_round` in `tests/unit/core/quality/test_guard.py`.
