@@ -77,6 +77,7 @@ It now reopens and waits for them.
 
 The fault test had missed all of this, because its phones never declared `renews_lease` and no fault separated a node from the clients alone. `scripts/silent_devices.toml` has such faults,
 and the checker reports any round that lacks its quorum before its deadline while a member has not reported.
+The script's cut between one aggregator and the clients did not fail the old rule in two runs with leases forced on: its phones' budgets of 5 to 7 s gave leases that outlasted the failover. The state-machine tests do fail it.
 
 **The cost.** On the virtual clock, with 100 invited, a quorum of 50, 49 updates and the default deadline, the attempt takes 150.2 s instead of 14.5 s. The other rounds take 4.9 to 5.0 s with both.
 At 40% silent dropout that is 1.7% of the rounds of a fleet of 100, so by calculation the mean round grows from 5.1 to 7.4 s. With 300 invited it is 0.02% of the rounds, and a larger fleet's cohort also grows after a miss.
