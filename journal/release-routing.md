@@ -46,11 +46,11 @@ if devices get all 16. Before, the oldest audience silently lost its model.
 Apps need no update, since every client sends `highest_release`. One that omits it cannot follow a return to an earlier release, because no stateless reply could tell it.
 
 **The upgrade** stores what 0.6.0 derived, so it changes no phone's model, and until then a read derives the same, and a change of such a route is refused. A node of 0.6.0 that rewrites a release
-drops the new fields, and they are derived again. Only `replaced_job_ids` cannot be, so such a release waits for the last node. Recovering a narrowed route from the release's own
+drops the new fields, and they are derived again. Only `replaced_ranks` cannot be, so such a release waits for the last node. Recovering a narrowed route from the release's own
 `targeting` was rejected: it lacks the arm, and the upgrade would move phones.
 
 **Arms.** A stopped arm kept its phones for good. Letting `job stop` end its release would break the invariant, and letting every later release of the entry job win would end
-a running experiment. So the entry job's release names the arms that were finished when it was created. One rank as a threshold was not enough for a stopped arm beside an older running one.
+a running experiment. So the entry job's release names the releases of the arms that were finished when it was created (see "A replacement is inherited"). One rank as a threshold was not enough for a stopped arm beside an older running one.
 
 | A withdrawal, when another job serves the same files | Verdict |
 |---|---|
@@ -64,6 +64,36 @@ With 255 routes the times are 171, 1,179 and 469 µs. Each is the best of five r
 
 **The check.** `testkit/release_machine.py` runs random commands against a reference of 20 lines, with the documented app as the phone. CI runs 6 seeds on the virtual clock,
 and one on each of the stored clusters of d4def0b and deead80c. 120 seeds of 100 steps agreed, and all 6 fail on the previous code.
+
+## A replacement is inherited
+
+The first version stored the IDs of the finished arms, and a read also required the arm's conditions to equal the entry release's. Each release derived its list anew,
+and a withdrawal asked only the history's last release. A tester found four wrong models in that: two arms returned, one was never replaced, and one kept withdrawn files.
+
+| Option | Verdict |
+|---|---|
+| Mark the arm's release as replaced | One command would write many records, and a staged or targeted entry release would take the model from arm phones that it does not reach. Not built. |
+| A read consults every entry release that targets the phone | Exact, but the arm returns when the replacing release leaves the history of 16. Not built. The reference does it, since it drops nothing. |
+| Store the replaced ranks, and let each later release inherit them | Chosen. A read is one lookup, and compares no conditions. |
+
+Ranks identify releases, because one job can have an arm's release and a language's. Each costs 9 bytes in the entry release, until it is withdrawn or its job is deleted.
+Inheritance is slightly wider than the first replacement: a release for app 3.0 replaces an arm, and the next one for all apps replaces it there too, even if it trains again.
+The gate and the withdrawal share `is_replaced_in_scope`, which walks the entry releases in a phone's order.
+
+**Which releases.** Replacing every stopped arm would give German phones the English model after an experiment between two German arms. Replacing only arms that are as wide as the entry job
+left half of the English phones on an arm for good. So an arm is spared only if routes with its locales serve all percentiles, and the entry job targets further locales.
+
+**Withdrawals that wait for each other.** Comparing ranks in the entry job's case too would let it withdraw files that an older arm keeps. Instead a job waits only for one that
+does not wait for it, directly or through others. In a cycle the command succeeds, and names the other job.
+
+**A restore** cannot know of a later withdrawal of a remaining release. Dropping all remaining releases would take good models from phones, and a notice would come after phones had loaded the model.
+So it refuses until `--withdraw-release` says which. A backup from before format 7 restores with the command of its own manual, and the output lists the remaining releases.
+
+**The check** now has scripts, experiments, continued arms and swapped entry jobs, and follows each refused withdrawal to the job that it names. Its first reference had copied the product's rule
+of equal conditions, so it agreed with the bug. It now compares sets of enumerated phones.
+The previous code fails 11 of 20 seeds. Without the inheritance, 2 of 20 fail. With the old rule for scripts none of 20 did, until a step narrowed a language on purpose; then 2 of 6.
+
+**Left.** The withdrawal of the replacing release returns phones to the arm's model even if the guard has flagged that, since a withdrawal skips only its own job's releases.
 
 ## Three wrong answers of the first design
 

@@ -6,6 +6,7 @@ from msgspec import structs
 
 from rookfl.core.settings.targeting import DeviceProfile, TargetingConfig
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
+from rookfl.storage.state import records
 from tests.state_machine.deletion_steps import MODEL, run_command
 from tests.state_machine.dependent_jobs import read_jobs
 from tests.state_machine.schedule import CONFIG
@@ -27,6 +28,19 @@ class VirtualOperator:
 
     async def stop_job(self, job_id):
         return await self._run_command("commands", "set_state", job_id, "stopped")
+
+    async def continue_job(self, job_id):
+        """Like a higher `max_version` for a finished job, without the rounds that finish it."""
+        await self.change_record(job_id, lambda job: structs.replace(job, requested_state="paused"))
+
+    async def change_record(self, job_id, change):
+        host = self._environment.get_hosts("coordinator")[0]
+
+        async def commit_change():
+            job, key = change(await host.view.read_job(job_id)), records.JOB_PREFIX + job_id
+            await host.view.commit(host.view.snapshot.get_expected(key), {key: job})
+
+        await host.process.spawn(commit_change())
 
     async def update_config(self, job_id, changes):
         return await self._run_command("commands", "update_config", job_id, changes)

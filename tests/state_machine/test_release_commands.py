@@ -53,22 +53,13 @@ class Steps(VirtualOperator):
                 phone.loaded_digest = reply.model and reply.model.digest
         return {self._names[phone.loaded_digest] for phone in phones}
 
-    async def change_record(self, job_id, change):
-        host = self.environment.get_hosts("coordinator")[0]
-
-        async def commit_change():
-            job, key = change(await host.view.read_job(job_id)), records.JOB_PREFIX + job_id
-            await host.view.commit(host.view.snapshot.get_expected(key), {key: job})
-
-        await host.process.spawn(commit_change())
-
     async def store_format(self, job_id, format_version, expected_format=FORMAT_VERSION):
         """Leave in the job's releases what that format stores, and wait for the upgrade."""
 
         def convert_release(release):
             if format_version == 5:
                 return Release(*structs.astuple(release)[:8])
-            return structs.replace(release, route=UNSET, rank=UNSET, replaced_job_ids=UNSET)
+            return structs.replace(release, route=UNSET, rank=UNSET, replaced_ranks=UNSET)
 
         def convert_job(job):
             config = downgrade_config(job.next_config or job.config, 6)
@@ -169,6 +160,111 @@ def test_entry_job_replaces_and_withdraws_the_model_of_a_stopped_arm():
         for job_id, number in [(JOB_ID, 2), ("fast", 1), (JOB_ID, 3)]:
             await steps.withdraw_release(job_id, number)
         assert await steps.load_models(*phones) == {None, "running"}
+
+    run_steps(check_steps)
+
+
+def create_arm(start=0, end=50, **conditions):
+    return {"entry_job": JOB_ID, "experiment": "rate", "arm": (start, end), **conditions}
+
+
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_replaced_arm_stays_replaced(is_continued):
+    async def check_steps(steps):
+        phones = create_phones("en")
+        await steps.set_targeting(JOB_ID, min_app_version="2")
+        await steps.create_job("arm", **create_arm(min_app_version="2"))
+        for source_id in ("superseded", None):
+            await steps.release("arm", source_id)
+        await steps.stop_job("arm")
+        await steps.release(JOB_ID)
+        if is_continued:
+            await steps.continue_job("arm")
+        await steps.set_targeting(JOB_ID, excluded_app_versions=["2.7"])
+        await steps.release(JOB_ID)
+        assert await steps.load_models(*phones) == {JOB_ID}
+        await steps.withdraw_release("arm", 2)
+        # The release that first replaced the arm leaves the history.
+        for index in range(17):
+            await steps.release(JOB_ID, f"model-{index % 2}")
+            assert await steps.load_models(*phones) == {f"model-{index % 2}"}
+        await steps.release("arm")
+        assert await steps.load_models(*phones) == {"model-0", "arm"}
+
+    run_steps(check_steps)
+
+
+@pytest.mark.parametrize(
+    ("entry_locales", "arm_count", "expected"),
+    [(["en"], 1, {"next"}), (None, 1, {"next"}), (["en"], 2, {"next"}), (None, 2, {"0", "50"})],
+)
+def test_stopped_arms_are_replaced_unless_they_serve_a_language(entry_locales, arm_count, expected):
+    async def check_steps(steps):
+        await steps.set_targeting(JOB_ID, locales=entry_locales)
+        for start in (0, 50)[:arm_count]:
+            await steps.create_job(str(start), **create_arm(start, start + 50, locales=("en",)))
+            await steps.release(str(start))
+            await steps.stop_job(str(start))
+        await steps.release(JOB_ID, "next")
+        assert await steps.load_models(*create_phones("en")) == expected
+
+    run_steps(check_steps)
+
+
+def test_withdrawal_of_a_remaining_release_waits_for_a_stopped_arm():
+    async def check_steps(steps):
+        await steps.create_job("arm", **create_arm())
+        await steps.release("arm")
+        await steps.release(JOB_ID, "arm")
+        await steps.stop_job("arm")
+        await steps.set_targeting(JOB_ID, min_app_version="3")
+        await steps.release(JOB_ID)
+        with pytest.raises(RefusalError, match="job 'arm' serves as release 1; withdraw that"):
+            await steps.withdraw_release(JOB_ID, 1)
+        for job_id in ("arm", JOB_ID):
+            await steps.withdraw_release(job_id, 1)
+        assert await steps.load_models(*create_phones("en")) == {None}
+
+    run_steps(check_steps)
+
+
+def test_jobs_that_were_routed_from_each_other_withdraw_one_model():
+    async def check_steps(steps):
+        await steps.create_job("next", entry_job=JOB_ID)
+        await steps.release("next")
+        await steps.set_targeting("next", entry_job=None)
+        await steps.set_targeting(JOB_ID, entry_job="next")
+        await steps.release(JOB_ID, "next")
+        for job_id in (JOB_ID, "next"):
+            await steps.withdraw_release(job_id, 1)
+        phones = [Phone(job_id, "phone", "en", "2.0") for job_id in (JOB_ID, "next")]
+        assert await steps.load_models(*phones) == {None}
+
+    run_steps(check_steps)
+
+
+def test_withdrawal_keeps_the_flagged_release_of_another_audience():
+    async def check_steps(steps):
+        for locale in ("de", "fr", "nl"):
+            await steps.create_job(locale, locales=(locale,))
+            await steps.set_targeting(JOB_ID, locales=[locale])
+            await steps.release_version(JOB_ID, source_job_id=locale)
+        await steps.change_record("de", lambda job: flag_versions(job, 0, 0))
+        history = (await steps.withdraw_release(JOB_ID, 2)).releases
+        assert [item.is_withdrawn for item in history] == [False, True, False]
+
+    run_steps(check_steps)
+
+
+def test_refusal_names_the_staged_release_that_precedes_a_withdrawal():
+    async def check_steps(steps):
+        await steps.release(JOB_ID)
+        await steps.release(JOB_ID, "staged", percentage=50)
+        with pytest.raises(RefusalError, match="withdraw release 2 first, and then release 3"):
+            await steps.withdraw_release(JOB_ID, 1)
+        for number in (2, 3):
+            await steps.withdraw_release(JOB_ID, number)
+        assert await steps.load_models(*create_phones("en")) == {None}
 
     run_steps(check_steps)
 

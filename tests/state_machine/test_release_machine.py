@@ -23,7 +23,7 @@ def test_phones_load_the_models_of_the_reference(seed):
         phones += [Phone("a", f"phone-{n}", *generator.choice(profiles)) for n in range(3)]
         targetings, sources = {key: {} for key in job_ids}, [(key, 0) for key in source_ids]
         machine = ReleaseMachine(operator, generator, targetings, sources, phones)
-        await machine.run_steps(100)
+        await machine.run_steps(100, can_continue_jobs=True)
         assert min(machine.counts[key] for key in ("_withdraw_release", "targeting changes")) > 3
 
     run_scenario(check_cluster, timeout_seconds=3600)

@@ -144,6 +144,15 @@ async def restore_backup(
             help="The last saved release that was not withdrawn since, or 0.",
         ),
     ] = None,
+    withdrawn_releases: Annotated[
+        list[int] | None,
+        typer.Option(
+            "--withdraw-release",
+            min=0,
+            max=2**53,
+            help="An earlier saved release that was withdrawn since, or 0 for none. Repeatable.",
+        ),
+    ] = None,
     withdraw_missing_releases: Annotated[
         bool,
         typer.Option(
@@ -158,7 +167,11 @@ async def restore_backup(
     from rookfl.cluster.backup.directories import open_directory
     from rookfl.cluster.backup.files import read_backup
     from rookfl.cluster.backup.restore import restore_job
-    from rookfl.core.records.releases import list_pinned_models
+    from rookfl.core.records.releases import (
+        describe_release,
+        list_pinned_models,
+        list_remaining_releases,
+    )
 
     if removed_bound is not None:
         raise CommandError(
@@ -171,6 +184,7 @@ async def restore_backup(
         directory,
         added_pins=added_pins or (),
         served_release=served_release,
+        withdrawn_releases={*withdrawn_releases} - {0} if withdrawn_releases else None,
         withdraw_missing_releases=withdraw_missing_releases,
     )
     typer.echo(
@@ -184,6 +198,9 @@ async def restore_backup(
             f"Models before version {job.first_model_version} are pruned, except kept ones; "
             "`rookfl backup fetch` reads those that are saved"
         )
+    for release in list_remaining_releases(job.releases):
+        if release.model:
+            typer.echo(f"Devices outside later releases get {describe_release(release)}")
     reasons = {
         model.job_id: f"it has a model that {job_id} has released"
         for model in list_pinned_models(job.releases)

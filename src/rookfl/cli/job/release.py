@@ -135,14 +135,16 @@ async def withdraw_release(
     as_json: JsonOption = False,
 ) -> None:
     """Return a release's devices to the previous model."""
+    from rookfl.core.rounds.release_withdrawals import list_same_fallbacks
+
     job = await client.withdraw_release(job_id, release)
     _print_served_releases(job, as_json)
     for withdrawn in job.releases:
-        if withdrawn.number == release and withdrawn.route:
-            from rookfl.core.rounds.release_routes import list_same_fallbacks
-
+        if withdrawn.number == release:
             histories = {other.job_id: other.releases for other in await client.list_jobs()}
-            for other_id, number in list_same_fallbacks(histories, withdrawn):
+            for other_id, number in list_same_fallbacks(
+                histories | {job_id: job.releases}, job_id, withdrawn
+            ):
                 typer.echo(
                     f"Devices of release {release} can still get its files from job {other_id}, "
                     f"as release {number}; withdraw that one too to end them",

@@ -32,9 +32,12 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import (
     ARTIFACT_VERSION,
+    History,
     ReleasedModel,
     ReleaseError,
+    describe_release,
     list_pinned_models,
+    list_remaining_releases,
     restore_releases,
 )
 from rookfl.core.rounds.dependencies import get_protected_versions
@@ -66,6 +69,7 @@ async def restore_job(
     *,
     added_pins: Collection[int] = (),
     served_release: int | None = None,
+    withdrawn_releases: Collection[int] | None = None,
     withdraw_missing_releases: bool = False,
 ) -> JobStatus:
     """Create the job, paused, with numbers above every one that the lost cluster can have used.
@@ -79,11 +83,7 @@ async def restore_job(
     backup_file = await asyncio.to_thread(_remove_damaged_versions, backup_file, directory)
     versions = backup_file.backup.versions
     saved = versions[-1]
-    try:
-        # The cluster repeats this check, but only after the uploads.
-        history = restore_releases(backup_file.job.releases, 0, served_release, time.time())
-    except ReleaseError as error:
-        raise ClusterError(str(error)) from error
+    history = _plan_releases(backup_file.job, served_release, withdrawn_releases)
     saved_blobs = await asyncio.to_thread(directory.list_blobs, job_id)
     job = _adopt_saved_blobs(backup_file, saved_blobs, added_pins)
     job = _select_restored_models(job, versions, added_pins)
@@ -166,6 +166,7 @@ async def restore_job(
         [] if withdraw_missing_releases else _list_cyclic_sources(directory, job),
         missing_blob_count,
         pruned_digests,
+        sorted(withdrawn_releases or ()),
     )
     status, omissions = await client.restore_job(job_id, request), []
     if saved.version < listed_version:
@@ -272,6 +273,26 @@ def _select_restored_models(
         )
         return job.replace_retained(retained)
     return job
+
+
+def _plan_releases(
+    job: Job, served_release: int | None, withdrawn_releases: Collection[int] | None
+) -> History:
+    """Return the restored history. The cluster derives it too, but only after the uploads."""
+    try:
+        numbers = withdrawn_releases or ()
+        history = restore_releases(job.releases, 0, served_release, time.time(), numbers)
+    except ReleaseError as error:
+        raise ClusterError(str(error)) from error
+    remaining = [describe_release(item) for item in list_remaining_releases(history) if item.model]
+    # A cluster that writes an earlier format cannot withdraw a remaining release.
+    if remaining and withdrawn_releases is None and job.is_upgraded:
+        raise ClusterError(
+            f"some devices would get the remaining {' and '.join(remaining)}, which the lost "
+            "cluster may have withdrawn; pass --withdraw-release with each release that it has "
+            "withdrawn, or with 0 for none"
+        )
+    return history
 
 
 def _repeat_prunes(job: Job, saved: Job) -> Job:

@@ -271,7 +271,14 @@ class RestoreRoutes:
         saved_release = get_last_release(records.decode_job(restore.backup.job_record).releases)
         has_new_fallback = restore.served_release not in (None, saved_release.number)
         job = await remove_missing_releases(
-            view, self._replicator, job, may_withdraw, read_page, later_ids, has_new_fallback
+            view,
+            self._replicator,
+            job,
+            may_withdraw,
+            read_page,
+            later_ids,
+            has_new_fallback,
+            has_withdrawals=bool(restore.withdrawn_releases),
         )
         related = await prepare_job_write(view, None, job, is_restore=True, later_job_ids=later_ids)
         return update_pins(job, view.snapshot.jobs.values()), related

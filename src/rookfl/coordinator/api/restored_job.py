@@ -108,7 +108,9 @@ def plan_restore(
         version_gaps=job.numbering.add_gap(saved.version, version).gaps,
         version_page_count=len(restore.page_digests),
         requested_state="stopped" if is_stopped else "paused",
-        releases=restore_releases(job.releases, number, restore.served_release, unix_time),
+        releases=restore_releases(
+            job.releases, number, restore.served_release, unix_time, restore.withdrawn_releases
+        ),
         idempotency_keys=(),
         pending_evaluations=(),
         webhook_event_count=0,

@@ -50,11 +50,8 @@ from rookfl.core.records.releases import (
 from rookfl.core.rounds.dependencies import is_release_flagged, list_entry_ids
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.release_recipients import list_overriding_releases
-from rookfl.core.rounds.release_routes import (
-    assign_route,
-    find_withdrawal_conflict,
-    list_replaced_releases,
-)
+from rookfl.core.rounds.release_routes import assign_route, list_replaced_releases
+from rookfl.core.rounds.release_withdrawals import find_withdrawal_conflict
 from rookfl.core.settings.targeting import get_conditions
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, UnavailableError
@@ -280,9 +277,9 @@ class ReleaseCommands:
         if release.route and release.route.entry_job not in entry_ids:
             # A stopped job can outlast its entry job.
             release = structs.replace(release, route=UNSET)
-        if release.replaced_job_ids and (reason := find_upgrade_wait(snapshot)):
+        if release.replaced_ranks and (reason := find_upgrade_wait(snapshot)):
             # An earlier node would drop that field. It derives the route and the rank itself.
-            message = f"replacing the release of job {release.replaced_job_ids[0]!r} needs every"
+            message = f"replacing the release of job {min(release.replaced_ranks)!r} needs every"
             raise RefusalError(ErrorCode.INVALID_REQUEST, f"{message} node upgraded: {reason}")
         return release
 

@@ -15,7 +15,7 @@ from rookfl.core.records.provenance import Provenance, TrainedModel
 from rookfl.core.records.releases import History, Release
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.settings.targeting import get_conditions
+from rookfl.core.settings.targeting import are_disjoint, get_conditions
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.versions import VersionIndex
@@ -32,6 +32,18 @@ def withdraw_flagged_releases(jobs: Mapping[str, Job], history: History) -> Hist
             marked = tuple(withdrawn if item == release else item for item in history)
             return withdraw_flagged_releases(jobs, marked)
     return history
+
+
+def _can_gain_devices(release: Release, ended: Release, preferred: list[Release]) -> bool:
+    """Return whether devices may return from `ended` to `release`, which follows `preferred`."""
+    if release.number > ended.number or any(item.replaces_release(ended) for item in preferred):
+        return False
+    if release.targeting and ended.targeting and are_disjoint(release.targeting, ended.targeting):
+        return False
+    # A device that names the job ignores the routes.
+    if not any(item.covers_devices(ended.targeting or None) for item in preferred):
+        return True
+    return not (release.route and ended.route and are_disjoint(release.route, ended.route))
 
 
 class FallbackChecker:
@@ -55,11 +67,17 @@ class FallbackChecker:
         # Only the withdrawal of the last release replaces the served ones.
         served = () if withdrawn == history[-1] else releases.list_served_releases(history)
         accepted = [item for item in served if item.percentage == 100]
-        skipped = []
+        skipped: list[Release] = []
+        copies = [*filter(withdrawn.has_same_files, releases.list_reachable_releases(history))]
         for release in releases.list_fallbacks(history, withdrawn):
             if any(later.replaces_release(release) for later in accepted):
                 continue
-            is_usable = not is_release_flagged(self._jobs, release) and await has_files(release)
+            # An app that declares nothing gets the replacement of the last release.
+            gains_devices = not served or any(
+                _can_gain_devices(release, ended, accepted) for ended in (*copies, *skipped)
+            )
+            is_barred = gains_devices and is_release_flagged(self._jobs, release)
+            is_usable = not is_barred and await has_files(release)
             completed = await self._complete_release(release) if is_usable else release
             if is_usable and completed.provenance:
                 accepted.append(completed)

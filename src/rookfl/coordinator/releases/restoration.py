@@ -70,11 +70,13 @@ async def remove_missing_releases(
     read_own_page: PageReader,
     later_job_ids: Collection[str] = (),
     has_new_fallback: bool = False,
+    has_withdrawals: bool = False,
 ) -> Job:
     """Return `job` with only the releases that it can serve, now or after a withdrawal.
 
     It keeps the models of `later_job_ids`, which can be restored only after it.
-    `has_new_fallback` means that the restore has replaced the saved release by an earlier one.
+    `has_new_fallback` means that the restore has replaced the saved release by an earlier one, and
+    `has_withdrawals` that it has withdrawn remaining ones.
     """
     versions = _RestoredVersionIndex(view, replicator, job, read_own_page)
 
@@ -144,7 +146,7 @@ async def remove_missing_releases(
             f"--serve-release names {releases.describe_release(history[-1])}, which the regression "
             "guard has flagged; name an earlier release, or 0",
         )
-    if has_new_fallback:
+    if has_new_fallback or has_withdrawals:
         history = withdraw_flagged_releases(jobs, history)
     checker = FallbackChecker(versions, view.snapshot, job)
     while any(map(describe_absence, list_served_releases(history))):

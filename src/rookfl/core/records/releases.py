@@ -108,8 +108,8 @@ class Release(Struct, frozen=True):
     route: TargetingConfig | UnsetType = UNSET
     # Exceeds that of every earlier release of any job. A copy under a new number keeps it.
     rank: int | UnsetType = UNSET
-    # The finished jobs, such as arms, whose earlier releases this one of their entry job replaces.
-    replaced_job_ids: tuple[str, ...] | UnsetType = UNSET
+    # By job ID, the routed releases that no device of this release of their entry job gets.
+    replaced_ranks: dict[str, tuple[int, ...]] | UnsetType = UNSET
     # Release 0.6.0 may have served other files under `number`.
     has_reused_number: bool | UnsetType = UNSET
 
@@ -253,7 +253,7 @@ def select_release(
 def add_release(history: History, release: Release, *, replaces_others: bool = False) -> History:
     """Append `release` under the next number. `replaces_others` refers to other jobs' releases."""
     last = get_last_release(history)
-    names = "model", "targeting", "route", "replaced_job_ids", "artifacts", "signature"
+    names = "model", "targeting", "route", "replaced_ranks", "artifacts", "signature"
     is_repeated = all(getattr(last, name) == getattr(release, name) for name in names)
     if is_repeated and not replaces_others:
         raise ReleaseError(f"this version is already {describe_release(last)}")
@@ -297,6 +297,14 @@ def get_withdrawable_release(history: History, number: int) -> Release:
                     "withdraw or replace that release first"
                 )
             return release
+    complete, *staged = list_served_releases(history)
+    if staged and complete.model and complete.number == number:
+        last = staged[0]
+        next_step = f", and then release {last.number + 1}, which will repeat release {number}"
+        raise ReleaseError(
+            f"release {number} is the fallback of {describe_release(last)}; withdraw release "
+            f"{last.number} first{'' if last.has_same_files(complete) else next_step}"
+        )
     return _get_changeable_release(history, number)
 
 
@@ -332,12 +340,18 @@ def skip_release_numbers(history: History, last_number: int) -> History:
 
 
 def restore_releases(
-    history: History, last_number: int, served_number: int | None, unix_time: float
+    history: History,
+    last_number: int,
+    served_number: int | None,
+    unix_time: float,
+    withdrawn_numbers: Collection[int] = (),
 ) -> History:
     """Return the history of a restored job, which serves the saved release `served_number`.
 
-    Only the operator can know whether the lost cluster has withdrawn it.
+    Only the operator can know what the lost cluster has withdrawn: the releases after that one,
+    and the earlier ones in `withdrawn_numbers`.
     """
+    history = _withdraw_saved_releases(history, withdrawn_numbers)
     renumbered, last = skip_release_numbers(history, last_number), get_last_release(history)
     if served_number is None and list_pinned_models(history):
         raise ReleaseError(
@@ -439,6 +453,21 @@ def _mark_withdrawn(history: History, withdrawn: list[Release]) -> History:
         else item
         for item in history
     )
+
+
+def _withdraw_saved_releases(history: History, numbers: Collection[int]) -> History:
+    served = list_served_releases(history)
+    earlier = {
+        item.number: item
+        for item in history
+        if item.model and not any(map(item.has_same_files, served))
+    }
+    for number in sorted({*numbers} - earlier.keys()):
+        raise ReleaseError(
+            f"withdrawn_releases has {number}; expected one of {[*earlier]}, which the backup has "
+            "with other files than its served releases; --serve-release withdraws those"
+        )
+    return _mark_withdrawn(history, [earlier[number] for number in numbers])
 
 
 def _get_changeable_release(history: History, number: int) -> Release:

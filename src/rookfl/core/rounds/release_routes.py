@@ -17,22 +17,24 @@ from msgspec import UNSET, structs
 from rookfl.core.devices.locales import UNDETERMINED_LOCALE, get_specificity, list_language_ranges
 from rookfl.core.legacy.stored_releases import get_ranked_releases
 from rookfl.core.records.releases import (
-    History,
     Release,
     get_last_release,
     list_device_releases,
     list_gate_baselines,
-    list_reachable_releases,
     select_release,
 )
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_replacements import (
+    collect_replaced_ranks,
+    is_replaced,
+    is_replaced_in_scope,
+    list_routed_releases,
+)
 from rookfl.core.settings.targeting import (
     DeviceProfile,
     TargetingConfig,
     are_disjoint,
     covers_route,
-    covers_targeting,
-    get_conditions,
     is_targeted,
 )
 
@@ -72,7 +74,7 @@ def route_release(
     candidates = []
     for job in jobs:
         release = _select_routed_release(job, entry.job_id, device_id, highest_release, profile)
-        if release and not _is_replaced(job.job_id, release, own):
+        if release and not is_replaced(job.job_id, release, own):
             candidates.append((_create_candidate(job, release, profile.locale), job))
     if not candidates:
         return _number_release(entry, own, 0, highest_release)
@@ -87,22 +89,24 @@ def assign_route(jobs: Mapping[str, Job], job: Job, release: Release, unix_time:
     `unix_time` matters only against the releases of jobs that are unreadable or not restored yet.
     """
     ranks = (item.rank or 0 for other in jobs.values() for item in get_ranked_releases(other))
-    job_ids = {other.job_id for other, _ in _list_sample_releases(jobs, job) if other.is_finished}
     return structs.replace(
         release,
         route=job.targeting if job.targeting and job.targeting.entry_job else UNSET,
         rank=max(max(ranks, default=0) + 1, int(unix_time * 1e6)),
-        replaced_job_ids=tuple(sorted(job_ids)) or UNSET,
+        replaced_ranks=collect_replaced_ranks(jobs, job) or UNSET,
     )
 
 
 def list_replaced_releases(jobs: Mapping[str, Job], job: Job) -> list[Release]:
     """Return the other jobs' releases whose devices a new release of `job` would get."""
-    own = list_gate_baselines(job.releases, job.targeting)
     replaced = [
         release
-        for other, release in _list_sample_releases(jobs, job)
-        if other.is_finished and not all(_is_replaced(other.job_id, release, item) for item in own)
+        for job_id, ranks in collect_replaced_ranks(jobs, job).items()
+        if job_id in jobs
+        for release in list_routed_releases(jobs[job_id])
+        if release.rank in ranks
+        and not (job.targeting and release.route and are_disjoint(job.targeting, release.route))
+        and not is_replaced_in_scope(job_id, release, job.releases, job.targeting)
     ]
     targeting = job.targeting
     if not (targeting and targeting.entry_job and (entry := jobs.get(targeting.entry_job))):
@@ -114,53 +118,6 @@ def list_replaced_releases(jobs: Mapping[str, Job], job: Job) -> list[Release]:
         for job_id, release in _list_scope_releases(entry, jobs.values(), scope)
         if job_id != job.job_id
     ]
-
-
-def find_withdrawal_conflict(
-    jobs: Mapping[str, Job], job: Job, withdrawn: Release, history: History
-) -> str | None:
-    """Return why devices of `withdrawn` would keep its files although `job` gets `history`.
-
-    A release for other locales or apps is a separate decision. One that ranks lower is what the
-    devices return to, so of two jobs with the same files, one can always withdraw them.
-    """
-    last = get_last_release(history)
-    for other in jobs.values():
-        for release in _list_routed_releases(other) if other.job_id != job.job_id else ():
-            assert release.route
-            if release.route.entry_job == job.job_id:
-                is_sample = covers_targeting(release.route, withdrawn.targeting or job.targeting)
-                has_priority = is_sample and not _is_replaced(other.job_id, release, last)
-            else:
-                has_priority = bool(
-                    (route := withdrawn.route)
-                    and route.entry_job == release.route.entry_job
-                    and not are_disjoint(route, release.route)
-                    and covers_targeting(release.route, route)
-                    and (release.rank or 0) > (withdrawn.rank or 0)
-                )
-            if has_priority and release.has_same_files(withdrawn):
-                return (
-                    f"devices of release {withdrawn.number} would keep its files, which job "
-                    f"{other.job_id!r} serves as release {release.number}; withdraw that one first"
-                )
-    return None
-
-
-def list_same_fallbacks(
-    histories: Mapping[str, History], withdrawn: Release
-) -> Iterator[tuple[str, int]]:
-    """Yield the job and number of each copy of `withdrawn` that its route's devices can get."""
-    route = withdrawn.route
-    assert route
-    for job_id, history in histories.items():
-        for release in filter(withdrawn.has_same_files, list_reachable_releases(history)):
-            other = release.route
-            is_sibling = other and other.entry_job == route.entry_job
-            if job_id == route.entry_job or (
-                other and is_sibling and not are_disjoint(route, other)
-            ):
-                yield job_id, release.number
 
 
 def is_routed(targeting: TargetingConfig, device_id: str, profile: DeviceProfile) -> bool:
@@ -204,28 +161,6 @@ def _select_routed_release(
     return next((release for release in releases if release.route in routes), None)
 
 
-def _list_routed_releases(job: Job) -> list[Release]:
-    return [item for item in list_reachable_releases(get_ranked_releases(job)) if item.route]
-
-
-def _list_sample_releases(jobs: Mapping[str, Job], entry: Job) -> Iterator[tuple[Job, Release]]:
-    """Yield the routed releases that only an arm, if anything, sets apart from those of `entry`."""
-    for job in jobs.values():
-        for release in _list_routed_releases(job):
-            route = release.route
-            is_own_route = route and route.entry_job == entry.job_id
-            if route and is_own_route and covers_targeting(route, entry.targeting):
-                yield job, release
-
-
-def _is_replaced(job_id: str, release: Release, entry_release: Release) -> bool:
-    return (
-        job_id in (entry_release.replaced_job_ids or ())
-        and (release.rank or 0) < (entry_release.rank or 0)
-        and get_conditions(release.route or None) in (None, entry_release.targeting)
-    )
-
-
 def _create_candidate(job: Job, release: Release, locale: str) -> _Candidate:
     assert release.route
     ranges = list_language_ranges(locale).intersection(release.route.locales or ())
@@ -249,14 +184,14 @@ def _list_scope_releases(
     own = list(filter(is_in_scope, list_gate_baselines(entry.releases, scope)))
     candidates = []
     for job in jobs:
-        for release in filter(is_in_scope, _list_routed_releases(job)):
+        for release in filter(is_in_scope, list_routed_releases(job)):
             candidate, route = _create_candidate(job, release, locale), release.route
             assert route
             is_narrower = route.locales and not 0 <= candidate.specificity <= get_specificity(
                 locale
             )
-            is_replaced = own and all(_is_replaced(job.job_id, release, item) for item in own)
-            if route.entry_job == entry.job_id and not (is_narrower or is_replaced):
+            is_hidden = is_replaced_in_scope(job.job_id, release, entry.releases, scope)
+            if route.entry_job == entry.job_id and not (is_narrower or is_hidden):
                 candidates.append(candidate)
                 if _serves_all(release, scope):
                     break
@@ -266,7 +201,7 @@ def _list_scope_releases(
         if not any(_serves_all(item, release.route) for item in preferred):
             preferred.append(release)
             yield job_id, release
-        if _serves_all(release, scope) and not any(_is_replaced(job_id, release, x) for x in own):
+        if _serves_all(release, scope) and not any(is_replaced(job_id, release, x) for x in own):
             return
     yield from ((entry.job_id, release) for release in own)
 

@@ -13,6 +13,7 @@ from msgspec import Meta, Struct, structs
 from rookfl.core.devices.locales import (
     DECLARED_LOCALE_PATTERN,
     UNDETERMINED_LOCALE,
+    get_specificity,
     list_language_ranges,
     normalize_language_range,
 )
@@ -137,14 +138,25 @@ def matches_profile(
 def covers_targeting(conditions: TargetingConfig, targeting: TargetingConfig | None) -> bool:
     """Return whether every device that `targeting` accepts meets `conditions`."""
     inner = targeting or TargetingConfig()
-    locales = inner.locales or [UNDETERMINED_LOCALE]
     return (
-        all(_covers_locale(conditions, locale) for locale in locales)
+        covers_locales(conditions, inner)
         and _covers_app_versions(conditions, inner)
         and all(
             name in inner.attributes and {*inner.attributes[name]} <= {*values}
             for name, values in conditions.attributes.items()
         )
+    )
+
+
+def covers_locales(conditions: TargetingConfig, targeting: TargetingConfig | None) -> bool:
+    """The range `zh` includes every script, whereas the locale `zh` has only its likely one."""
+    if conditions.locales is None:
+        return True
+    if targeting is None or targeting.locales is None:
+        return False
+    return all(
+        _covers_locale(conditions, item) if get_specificity(item) else item in conditions.locales
+        for item in targeting.locales
     )
 
 

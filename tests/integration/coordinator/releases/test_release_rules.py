@@ -18,6 +18,7 @@ from rookfl.core.rounds.guard import flag_versions
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
+from rookfl.system.errors import ClusterError
 from testkit.jobs import Job, create_config, decode_values, send_request
 from testkit.operations import change_record, connect_store, delete_job, run_command
 from testkit.waiting import poll_until
@@ -147,9 +148,35 @@ async def test_restore_of_an_earlier_release_returns_no_app_to_a_flagged_one(cre
         await release_model(job, source, 0)
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, served_release=2)
+    await restore_job(job.operator, job.job_id, tmp_path, served_release=2, withdrawn_releases=())
     replies = [await create_client(job, app_version=item).get_release() for item in "23"]
     assert [reply.model and reply.model.version for reply in replies] == [None, 0]
+
+
+async def test_restore_serves_a_remaining_release_only_if_told_to(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await publish_version(job)
+    await release_model(job, job, 1)
+    await job.operator.update_config(job.job_id, {"targeting": {"min_app_version": "3"}})
+    await release_model(job, job, 0)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    for numbers, message in [
+        (None, "remaining release 1 .* --withdraw-release"),
+        ([2], r"of \[1\]"),
+    ]:
+        with pytest.raises(ClusterError, match=message):
+            await restore_job(
+                job.operator, job.job_id, tmp_path, served_release=2, withdrawn_releases=numbers
+            )
+    arguments = "backup", "restore", str(tmp_path), job.job_id, "--serve-release=2"
+    for number, expected in [(1, [None, 0]), (0, [1, 0])]:
+        output = await run_command(job, *arguments, f"--withdraw-release={number}")
+        assert ("get release 1" in output) == (number == 0)
+        replies = [await create_client(job, app_version=item).get_release() for item in "23"]
+        assert [reply.model and reply.model.version for reply in replies] == expected
+        if number:
+            await delete_job(job)
 
 
 async def test_unreadable_job_prevents_no_withdrawal(create_cluster, transport):

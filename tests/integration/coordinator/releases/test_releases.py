@@ -63,7 +63,8 @@ async def test_staged_rollout_and_withdrawal_only_raise_numbers(create_job):
     assert "releases.2.percentage: 25.0 -> 75.0" in log
     assert staged.count((2, 2)) < (await read_releases()).count((2, 2)) < 100
     assert "staged at 75%" in await run_command(job, "job", "status", job.job_id)
-    assert "only the last, 2" in await run_release("withdraw", "--release=1", expected_code=1)
+    output = await run_release("withdraw", "--release=1", expected_code=1)
+    assert "withdraw release 2 first, and then release 3" in output
     await run_release("withdraw", "--release=2")
     assert set(await read_releases()) == {(3, 1)}
     states = [line.split()[1] for line in (await run_release("list")).splitlines()[1:]]

@@ -116,3 +116,14 @@ async def test_devices_of_a_route_wait_for_its_restore(create_job, tmp_path):
         await delete_job(job)
     assert "next" not in await run_command(entry, *arguments, "--withdraw-missing-releases")
     assert await get_job_id("de") == entry.job_id
+
+
+async def test_withdrawal_in_the_entry_job_names_a_route_with_the_same_files(create_job):
+    entry = await create_job(1, 1)
+    german = await create_job(1, 1, targeting=TargetingConfig(entry.job_id, locales=("de",)))
+    for job in (entry, german):
+        await job.operator.release_version(
+            job.job_id, 0, source_job_id=entry.job_id, skip_gate=True
+        )
+    output = await run_command(entry, "release", "withdraw", entry.job_id, "--release=1")
+    assert f"from job {german.job_id}, as release 1" in output

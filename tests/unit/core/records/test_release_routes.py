@@ -119,6 +119,19 @@ def test_gate_baselines_include_staged_releases_and_partial_routes():
     assert [list_versions(arm) for arm in arms] == [[], [1, 2]]
 
 
+def test_stopped_arm_is_a_gate_baseline_until_none_of_the_devices_gets_it():
+    arm = add_release(create_job("arm", experiment="rate", arm=(0, 50)), 1)
+    jobs = {"arm": structs.replace(arm, requested_state="stopped")}
+    entry = create_job("entry")
+    for unix_time, targeting in enumerate([TargetingConfig(min_app_version="3"), UNSET], 2):
+        assert list_replaced_releases(jobs, entry) == [*arm.releases]
+        model = ReleasedModel("entry", unix_time, str(unix_time), 1)
+        draft = Release(0, model, provenance=Provenance(), targeting=targeting)
+        history = releases.add_release(entry.releases, assign_route(jobs, entry, draft, unix_time))
+        entry = structs.replace(entry, releases=history)
+    assert list_replaced_releases(jobs, entry) == []
+
+
 def test_routes_apply_app_versions_and_ignore_earlier_apps_and_releases():
     entry = add_release(create_job("entry"), 1)
     new_apps = add_release(create_job("new", min_app_version="3"), 2)

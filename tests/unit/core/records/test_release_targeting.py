@@ -62,6 +62,16 @@ def test_targeting_is_covered_exactly_if_all_of_its_devices_are():
             assert covers_targeting(targeting, inner) == (inner_indices <= indices)
 
 
+def test_language_is_not_covered_by_its_likely_script():
+    locales = "zh-CN", "zh-TW", "zh-SG", "zh-HK", "zh-Latn", "sr-RS", "sr-BA", "sr-Latn", "en"
+    ranges = "zh", "zh-Hans", "zh-Hant", "zh-CN", "zh-TW", "sr", "sr-Cyrl", "sr-Latn", "und"
+    targetings = [TargetingConfig(), *(TargetingConfig(locales=(item,)) for item in ranges)]
+    devices = [{x for x in (*locales, "und") if is_targeted(t, "", x, "", {})} for t in targetings]
+    pairs = itertools.product(zip(targetings, devices, strict=True), repeat=2)
+    for (outer, outer_locales), (inner, inner_locales) in pairs:
+        assert covers_targeting(outer, inner) == (inner_locales <= outer_locales)
+
+
 def test_arm_is_no_condition():
     assert get_conditions(TargetingConfig("entry", "rate", (0, 50))) is None
 
