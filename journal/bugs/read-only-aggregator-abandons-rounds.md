@@ -12,4 +12,4 @@ A lack of descriptors does not count.
 
 **Cost.** One file creation every 0.5 s, and one for each stored blob. A disk that creates files but fails their writes is not detected this way.
 
-**Test.** `test_aggregator_with_a_read_only_disk_gets_no_work` in `tests/integration/storage/test_disk_space.py`.
+**Test.** `test_aggregator_with_an_unwritable_disk_gets_no_work` in `tests/integration/storage/test_disk_space.py`.

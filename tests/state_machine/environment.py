@@ -74,8 +74,20 @@ class MemoryDisk:
     def read_progress(self, job_id, generation):
         return self.blobs.get(BlobId(job_id, -2, "progress", generation), b"")
 
-    def has_progress(self, job_id):
-        return any((key.job_id, key.digest) == (job_id, "progress") for key in self.blobs)
+    def get_last_generation(self, job_id):
+        return max((key.generation for key in self.blobs if key.job_id == job_id), default=0)
+
+    def has_complete_blob(self, blob_id):
+        return blob_id in self.blobs
+
+    def list_blob_ids(self, job_id, first_version, stop_version):
+        return [
+            key
+            for key in self.blobs
+            if (key.job_id, key.generation) == (job_id, self.get_last_generation(job_id))
+            and first_version <= key.version
+            and (stop_version is None or key.version < stop_version)
+        ]
 
     def stage_progress(self, job_id, generation, content):
         self.write_blob(BlobId(job_id, -2, "staged", generation), content)

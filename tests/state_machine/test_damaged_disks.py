@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec import structs
 
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.node.peers.lifecycle import AwaitCatchUp
 from rookfl.protocol.errors import UnavailableError
@@ -102,5 +103,20 @@ def test_emptied_disk_gets_the_model_of_a_version_without_a_record():
 
         assert host.view.is_ready
         assert record.model_digest in host.disk.list_blobs(JOB_ID, 1)
+
+    run_scenario(check_cluster)
+
+
+def test_confirmed_loss_leaves_the_survivors_of_an_outage_ready():
+    async def check_cluster(environment):
+        *survivors, stopped = hosts = await publish_versions(environment)
+        record = records.decode_record(environment.values[VERSION_KEY], VersionRecord)
+        for host in hosts:
+            del host.disk.blobs[BlobId(JOB_ID, 1, record.model_digest)]
+        await asyncio.sleep(SCRUB_SECONDS)
+        stopped.process.kill()
+        await asyncio.sleep(SCRUB_SECONDS)
+
+        assert not any(host.view.status.lacks_blobs for host in survivors)
 
     run_scenario(check_cluster)

@@ -25,7 +25,7 @@ from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.control import ConfirmLiveness
 from rookfl.node.peers.downloads import GetBlob, GetModelPart
-from rookfl.node.peers.lifecycle import AwaitCatchUp, PutBlob, RenewBlob
+from rookfl.node.peers.lifecycle import AwaitCatchUp, ListBlobs, PutBlob, RenewBlob
 from rookfl.node.peers.tasks import RelayCheckpoint, StoreVersion
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
@@ -96,6 +96,8 @@ class Coordinator:
             case PutBlob():
                 await self.replicator.write_local_blob(request.blob_id, request.content)
                 return self.view.node.instance.encode()
+            case ListBlobs():
+                return await self.replicator.list_blobs_for_peer(request)
             case RenewBlob():
                 return b"1" if await self.replicator.renew_local_blob(request.blob_id) else b""
             case RelayCheckpoint():

@@ -53,6 +53,8 @@ class Response(msgspec.Struct, frozen=True):
     body: bytes | memoryview
     # Called once the kernel has taken the last byte of `body`.
     on_sent: Callable[[], None] | None = None
+    # Stays referenced while `body` is being sent, for a cache that holds it weakly.
+    body_owner: object = None
 
 
 class _Head:

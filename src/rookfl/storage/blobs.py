@@ -3,12 +3,16 @@
 import contextlib
 import gzip
 import logging
+import math
 import os
+import re
 import secrets
 import shutil
 import zlib
 from collections.abc import Callable, Collection
 from pathlib import Path
+
+import msgspec
 
 from rookfl.core.records.identifiers import BlobId
 from rookfl.system.disk_identity import read_disk_identity
@@ -24,10 +28,18 @@ MAX_BLOB_SIZE = 12 * MAX_MODEL_BYTES
 PAGES_VERSION = -1
 COMPRESSED_SUFFIX = ".gz"
 
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _IDENTITY_FILE = ".identity"
 _PROGRESS_FILE = "progress"
 _STAGED_PROGRESS_FILE = "progress.next"
 _STAT_BLOCK_SIZE = 512
+# Of a safetensors file: the field that has the header's size, and the largest header to parse.
+_HEADER_FIELD_SIZE = 8
+_MAX_HEADER_SIZE = 2**24
+
+
+class _TensorEntry(msgspec.Struct, frozen=True):
+    data_offsets: tuple[int, int] = (0, 0)
 
 
 class BlobStore:
@@ -93,6 +105,30 @@ class BlobStore:
         if read_error:
             raise read_error
         return None
+
+    def has_complete_blob(self, blob_id: BlobId) -> bool:
+        """A safetensors file need only have the size in its header. Any other blob is hashed."""
+        path = self._get_path(blob_id, blob_id.generation)
+        with contextlib.suppress(OSError):
+            return _has_declared_size(path) or any(
+                _read_file(candidate, blob_id.digest) is not None
+                for candidate in (path, path.with_suffix(COMPRESSED_SUFFIX))
+            )
+        return False
+
+    def list_blob_ids(
+        self, job_id: str, first_version: int, stop_version: int | None
+    ) -> list[BlobId]:
+        """Return those of the job's last generation. Raises `OSError` for a read error."""
+        generation = self.get_last_generation(job_id)
+        stop = math.inf if stop_version is None else stop_version
+        return [
+            BlobId(job_id, int(directory.name), path.stem, generation)
+            for directory in _list_directory(self._get_job_directory(job_id, generation))
+            if directory.name.isdecimal() and first_version <= int(directory.name) < stop
+            for path in _list_directory(directory)
+            if _DIGEST_PATTERN.fullmatch(path.stem)
+        ]
 
     def list_blobs(self, job_id: str, version: int, generation: int = 0) -> dict[str, int]:
         """Return the disk bytes of each blob by digest, and under "" those of their directory."""
@@ -167,10 +203,8 @@ class BlobStore:
         except OSError:
             return b""
 
-    def has_progress(self, job_id: str) -> bool:
-        """Return whether this directory has had a whole history of the job's last generation."""
-        generation = max(self._generations.get(job_id, ()), default=0)
-        return bool(self.read_progress(job_id, generation))
+    def get_last_generation(self, job_id: str) -> int:
+        return max(self._generations.get(job_id, ()), default=0)
 
     def stage_progress(self, job_id: str, generation: int, content: bytes) -> None:
         """The file is in the job's directory, so it is lost together with the blobs."""
@@ -223,6 +257,27 @@ def _is_json(content: Buffer) -> bool:
     """Safetensors, which starts with a 64-bit length, compresses poorly."""
     head = bytes(content[:8])
     return head.startswith((b"{", b"[")) and 0 not in head
+
+
+def _list_directory(directory: Path) -> list[Path]:
+    try:
+        return list(directory.iterdir())
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+
+
+def _has_declared_size(path: Path) -> bool:
+    """Return whether `path` is a safetensors file that ends with its last tensor."""
+    with (
+        contextlib.suppress(FileNotFoundError, ValueError, RecursionError),
+        path.open("rb") as file,
+    ):
+        header_size = int.from_bytes(file.read(_HEADER_FIELD_SIZE), "little")
+        if header_size <= _MAX_HEADER_SIZE:
+            entries = msgspec.json.decode(file.read(header_size), type=dict[str, _TensorEntry])
+            data_size = max((entry.data_offsets[1] for entry in entries.values()), default=0)
+            return os.fstat(file.fileno()).st_size == _HEADER_FIELD_SIZE + header_size + data_size
+    return False
 
 
 def _read_file(path: Path, digest: str) -> bytes | None:

@@ -19,8 +19,8 @@ _MIN_DEFAULT_RESERVE_BYTES = 128 * 2**20
 _MAX_DEFAULT_RESERVE_BYTES = 2**30
 # The job whose blob was refused may have been deleted since.
 _REFUSAL_SECONDS = 300.0
-# Unlike a lack of descriptors, these errors are the disk's.
-_UNWRITABLE_ERRNOS = errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM
+# These errors are not the disk's.
+_PROCESS_ERRNOS = errno.EMFILE, errno.ENFILE, errno.ENOMEM
 
 
 class DiskSpace:
@@ -54,11 +54,14 @@ class DiskSpace:
         return shutil.disk_usage(self._directory).free - self.reserve_bytes
 
     def _find_write_error(self) -> str | None:
-        """A file system that has become read-only still reports its free space."""
+        """A file system still reports free bytes if it is read-only, or out of inodes or quota."""
         try:
             tempfile.TemporaryFile(dir=self._directory).close()
+        except FileNotFoundError:
+            # Writers create their directories.
+            return None
         except OSError as error:
-            if error.errno in _UNWRITABLE_ERRNOS:
+            if error.errno not in _PROCESS_ERRNOS:
                 return f"cannot write to {self._directory}: {error.strerror}"
         return None
 

@@ -155,11 +155,14 @@ async def test_concurrent_downloads_of_one_device_are_limited(create_job, send_h
     await assert_limit_is_reached(job, url.partition("/v1/")[0])
 
 
+@pytest.mark.parametrize("range_size", [None, 6 * 2**20])
 async def test_slow_downloads_share_files_that_the_cache_has_evicted(
-    cluster, create_job, send_head
+    cluster, create_job, send_head, range_size
 ):
+    headers = {"Range": f"bytes=0-{range_size - 1}"} if range_size else {}
+    offset, expected_status = (0.25, 206) if range_size else (0.5, 200)
     # Jobs without rounds share a cache of 8 models, so in this order every download misses it.
-    models = [encode_values({"a": np.full(2**21, index + 0.5)}) for index in range(9)]
+    models = [encode_values({"a": np.full(2**21, offset + index)}) for index in range(9)]
     jobs = [await create_job(1, 1, model=model) for model in models]
     name = cluster.aggregator_names[0]
     process, sizes = psutil.Process(cluster.get_process_ids()[name]), []
@@ -169,12 +172,12 @@ async def test_slow_downloads_share_files_that_the_cache_has_evicted(
     for index in range(11):
         for job, model in zip(jobs, models, strict=True):
             url = f"{cluster.read_url(name)}/v1/jobs/{job.job_id}/models/{compute_digest(model)}"
-            reader, _ = await send_head(Device(job, f"{job.job_id}-{index}"), "GET", url, {})
-            assert (await read_response(reader, has_body=False))[0] == 200
+            reader, _ = await send_head(Device(job, f"{job.job_id}-{index}"), "GET", url, headers)
+            assert (await read_response(reader, has_body=False))[0] == expected_status
         sizes.append(process.memory_info().rss)
     # A copy for each download would take 10 times the models' size.
     assert sizes[-1] - sizes[0] < 2 * sum(map(len, models))
-    assert await reader.readexactly(len(model)) == model
+    assert await reader.readexactly(range_size or len(model)) == model[:range_size]
 
 
 async def test_held_check_ins_of_one_device_are_limited_and_win_one_invitation(

@@ -3,8 +3,11 @@
 import asyncio
 import shutil
 
+import numpy as np
 import pytest
 
+from rookfl.client import OperatorClient
+from rookfl.protocol.evaluations import VersionReference
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, send_request
 from testkit.waiting import poll_until, wait_until
@@ -15,6 +18,7 @@ from tests.integration.coordinator.blobs import (
     wait_for_blobs,
 )
 from tests.integration.coordinator.test_coordinator_disks import DISABLED_SCRUB
+from tests.integration.coordinator.test_retention import list_etcd_keys
 from tests.integration.coordinator.test_unreadable_jobs import damage_job_record
 
 SLOW_SMALL_DISK = """
@@ -138,3 +142,66 @@ async def test_undecodable_job_prevents_only_the_readiness_of_an_empty_disk(coor
         names = coordinator.cluster.coordinator_names[1:]
         await asyncio.to_thread(coordinator.cluster.wait_until_ready, names)
     await coordinator.assert_complete_once_ready()
+
+
+async def test_undecodable_job_is_completed_beyond_an_old_progress_file(coordinator):
+    job, path = coordinator.job, coordinator.directory / "progress"
+    await wait_until(path.exists)
+    await coordinator.stop_node(should_empty=False)
+    await job.operator.roll_back_job(job.job_id, 1)
+    peer_directory = get_job_directory(job, coordinator.cluster.coordinator_names[1])
+    coordinator.expected_blobs = list_intact_blobs(peer_directory)
+    async with damage_job_record(job):
+        coordinator.start_node()
+        await coordinator.assert_complete_once_ready()
+
+
+async def test_truncated_blobs_are_fetched_before_readiness(coordinator):
+    # With a progress file, and without one, as after a reboot.
+    for has_progress in True, False:
+        await wait_until((coordinator.directory / "progress").exists)
+        await coordinator.stop_node(should_empty=False)
+        for path in coordinator.directory.glob("[0-9]*/*"):
+            path.write_bytes(path.read_bytes()[: -1 if has_progress else 0])
+        if not has_progress:
+            (coordinator.directory / "progress").unlink()
+        coordinator.start_node()
+        await coordinator.assert_complete_once_ready()
+
+    # A read that repairs one blob makes the node look for other missing ones. No scrub runs.
+    for version in 0, 1:
+        shutil.rmtree(coordinator.directory / str(version))
+    job, url = coordinator.job, coordinator.cluster.read_url(coordinator.name)
+    await OperatorClient([url], job.cluster.operator_token, job.transport).get_manifest(
+        job.job_id, 1
+    )
+    await coordinator.assert_complete_once_ready()
+
+
+async def test_empty_disk_gets_the_copy_of_a_pending_evaluation(coordinator):
+    job = Job(coordinator.cluster, coordinator.job.transport)
+    await job.create(create_config(2, 2, min_metric_group_size=2), {"a": np.linspace(0, 1, 2**14)})
+    reference = VersionReference(0, is_quantized=True)
+    digest = (await job.operator.start_evaluation(job.job_id, reference)).candidate.model_digest
+    assert digest not in (await job.operator.get_version(job.job_id, 0)).digests
+    await coordinator.stop_node()
+    coordinator.start_node()
+    await coordinator.assert_complete_once_ready()
+    assert (0, digest, digest) in list_intact_blobs(get_job_directory(job, coordinator.name))
+
+
+async def test_empty_disk_gets_the_blobs_of_a_lost_page(coordinator):
+    job, cluster = coordinator.job, coordinator.cluster
+    await job.operator.release_version(job.job_id, 1, skip_gate=True, artifacts={"words": b"a b"})
+    for _ in range(102):
+        await job.operator.roll_back_job(job.job_id, 1)
+    directories = [get_job_directory(job, name) for name in cluster.coordinator_names]
+    await poll_until(lambda: list_etcd_keys(cluster, "versions/"), lambda keys: len(keys) < 20)
+    await wait_until(lambda: len({frozenset(list_intact_blobs(d)) for d in directories}) == 1)
+    await asyncio.to_thread(cluster.stop)
+    expected_blobs = list_intact_blobs(coordinator.directory)
+    for directory in directories:
+        shutil.rmtree(directory / "pages", ignore_errors=True)
+    shutil.rmtree(coordinator.directory.parent)
+    await asyncio.to_thread(cluster.start)
+    assert list_intact_blobs(coordinator.directory) == expected_blobs

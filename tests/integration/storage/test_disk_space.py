@@ -100,7 +100,12 @@ def mount_small_disk(cluster, name, size):
     cluster.command_prefixes[name] = ["unshare", "-Urm", "sh", "-c", script, str(directory)]
 
 
-async def test_aggregator_with_a_read_only_disk_gets_no_work(stopped_cluster, transport):
+@pytest.mark.parametrize(
+    ("option", "cause"), [("ro", "Read-only file system"), ("nr_inodes=1", "No space left")]
+)
+async def test_aggregator_with_an_unwritable_disk_gets_no_work(
+    stopped_cluster, transport, option, cause
+):
     cluster, name = stopped_cluster, stopped_cluster.aggregator_names[0]
     cluster.read_node_config(name).data_directory.mkdir(mode=0o700, exist_ok=True)
     mount_small_disk(cluster, name, 2**30)
@@ -112,11 +117,9 @@ async def test_aggregator_with_a_read_only_disk_gets_no_work(stopped_cluster, tr
 
     with cluster:
         job, config = Job(cluster, transport), cluster.read_node_config(name)
-        run_in_namespace("mount", "-t", "tmpfs", "-o", "ro,size=1g", "tmpfs")
+        run_in_namespace("mount", "-t", "tmpfs", "-o", f"{option},size=1g", "tmpfs")
         await wait_for_metric(job, name, "node_ready", 0)
-        assert (
-            "Read-only file system" in (await get_path(job, name, "/health/ready")).json["message"]
-        )
+        assert cause in (await get_path(job, name, "/health/ready")).json["message"]
         # The node's heartbeat follows its own metric.
         for url in cluster.operator_urls:
             await poll_until(

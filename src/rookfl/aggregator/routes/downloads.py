@@ -1,6 +1,7 @@
 """The HTTP form of downloads and speed tests."""
 
 import re
+from functools import partial
 from http import HTTPStatus
 
 from rookfl.aggregator.artifacts import SharedFile
@@ -69,10 +70,7 @@ class DownloadRoutes:
     def _create_file_response(
         self, request: Request, job_id: str, tag: str, file: SharedFile | memoryview
     ) -> Response:
-        # The default argument keeps `file` referenced for as long as the response.
-        def count_download(_: object = file) -> None:
-            self._counters.count_download(job_id)
-
+        count_download = partial(self._counters.count_download, job_id)
         model = file.content if isinstance(file, SharedFile) else file
         headers = {
             "Accept-Ranges": "bytes",
@@ -86,11 +84,11 @@ class DownloadRoutes:
         is_get = request.method == "GET"
         span = _parse_range(request, len(model), headers["ETag"]) if is_get else None
         if span is None:
-            return Response(HTTPStatus.OK, headers, model, count_download)
+            return Response(HTTPStatus.OK, headers, model, count_download, body_owner=file)
         headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{len(model)}"
         content = memoryview(model)[span.start : span.stop]
         on_sent = count_download if span.stop == len(model) else None
-        return Response(HTTPStatus.PARTIAL_CONTENT, headers, content, on_sent)
+        return Response(HTTPStatus.PARTIAL_CONTENT, headers, content, on_sent, body_owner=file)
 
 
 def _parse_range(request: Request, size: int, entity_tag: str) -> range | None:

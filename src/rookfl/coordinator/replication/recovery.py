@@ -22,6 +22,7 @@ from rookfl.core.records.releases import ARTIFACT_VERSION
 from rookfl.core.rounds.blocking import get_retry_seconds
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import RetainedBlobs
+from rookfl.node.peers.lifecycle import ListBlobs
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.hedging import call_all
@@ -75,6 +76,18 @@ class _Failure(Struct, frozen=True):
     message: str
 
 
+def _list_artifact_digests(job: Job) -> tuple[str, ...]:
+    """Return those of the releases' files, and of the 8-bit copies of pending evaluations."""
+    models = (model for evaluation in job.pending_evaluations for model in evaluation.models)
+    copy_digests = (model.model_digest for model in models if model.is_quantized)
+    return tuple(sorted({*job.artifact_digests, *copy_digests}))
+
+
+def _list_needed_digests(job: Job, record: VersionRecord) -> list[str]:
+    artifact_digests = _list_artifact_digests(job) if record.version == ARTIFACT_VERSION else ()
+    return list(dict.fromkeys([*job.get_retained_digests(record), *artifact_digests]))
+
+
 class BlobRecovery:
     def __init__(self, view: ClusterView, store: BlobStore, replicator: BlobReplicator) -> None:
         self._view = view
@@ -93,9 +106,12 @@ class BlobRecovery:
         self._listed_job_ids: set[str] = set()
         # By job ID: the arguments of a `_check_blob` that has failed.
         self._failed_repairs: dict[str, tuple[BlobId, VersionRecord | None]] = {}
+        # Every coordinator has confirmed that it has no intact copy of these.
+        self._lost_blob_ids: set[BlobId] = set()
         # The start of the last pass after which no job lacked a blob.
         self._complete_at = -math.inf
         self._loop = asyncio.get_running_loop()
+        replicator.on_repair = self._note_repair
         view.events.job_listeners.append(lambda job_id, *_: self._changed_job_ids.add(job_id))
 
     async def run(self) -> None:
@@ -161,8 +177,10 @@ class BlobRecovery:
         for job in jobs:
             try:
                 for page_index in range(job.latest_index // PAGE_SIZE + 1):
-                    for record in await self._read_page(job, page_index):
-                        for digest in job.get_retained_digests(record):
+                    if not (records := await self._read_page(job, page_index)):
+                        await self._copy_blobs_of_lost_page(job, page_index)
+                    for record in records:
+                        for digest in _list_needed_digests(job, record):
                             blob_id = job.create_blob_id(record.version, digest)
                             await self._check_blob(blob_id, record)
                 salts.append(job.salt)
@@ -179,7 +197,7 @@ class BlobRecovery:
             synchronized is not None
             and synchronized.salt == job.salt
             and synchronized.latest.version >= job.latest.version
-            and {*synchronized.artifact_digests} >= {*job.artifact_digests}
+            and {*_list_artifact_digests(synchronized)} >= {*_list_artifact_digests(job)}
             and all(map(synchronized.retained.has_model, job.kept_versions))
         )
 
@@ -229,12 +247,11 @@ class BlobRecovery:
                 await self._synchronize_job(job)
             elif job_id in self._view.snapshot.unreadable_jobs:
                 self._synchronized_jobs.pop(job_id, None)
-                # Nothing names its blobs now, and it gets no new ones.
-                if await asyncio.to_thread(self._store.has_progress, job_id):
-                    self._listed_job_ids.add(job_id)
+                await self._complete_unreadable_job(job_id)
             else:
                 self._synchronized_jobs.pop(job_id, None)
                 self._failed_repairs.pop(job_id, None)
+                self._lost_blob_ids -= {b for b in self._lost_blob_ids if b.job_id == job_id}
                 self._listed_job_ids.discard(job_id)
                 await self._remove_deleted_job(job_id)
             self._failures.pop(job_id, None)
@@ -248,6 +265,21 @@ class BlobRecovery:
             delay_seconds = min(get_retry_seconds(now - since), _MAX_RETRY_SECONDS)
             retry_at = now + max(delay_seconds, now - started_at if is_local else 0)
             self._failures[job_id] = _Failure(since, retry_at, is_local, str(error) or repr(error))
+
+    async def _complete_unreadable_job(self, job_id: str) -> None:
+        """Nothing names its blobs now. A majority has each version after the `progress` file."""
+        generation = self._store.get_last_generation(job_id)
+        content = await asyncio.to_thread(self._store.read_progress, job_id, generation)
+        if not (self._view.status.accepts_work and has_valid_checksum(content)):
+            return
+        version_count = msgspec.json.decode(content, type=_Progress).version_count
+        majority = self._replicator.count_coordinators() // 2 + 1
+        for versions in (ARTIFACT_VERSION, ARTIFACT_VERSION + 1), (version_count, None):
+            request = ListBlobs(job_id, *versions)
+            for blob_id in await self._replicator.list_cluster_blobs(request, majority):
+                if blob_id.generation >= generation:
+                    await self._check_blob(blob_id)
+        self._listed_job_ids.add(job_id)
 
     async def _read_disk_identity(self) -> str:
         try:
@@ -285,7 +317,7 @@ class BlobRecovery:
         if repair := self._failed_repairs.get(job.job_id):
             await self._check_blob(*repair)
             del self._failed_repairs[job.job_id]
-        if progress.version_count and job.job_id not in self._listed_job_ids:
+        if job.job_id not in self._listed_job_ids:
             # Serving does not wait for the listing of a long history.
             if not self._view.status.accepts_work:
                 return
@@ -293,23 +325,33 @@ class BlobRecovery:
         self._listed_job_ids.add(job.job_id)
 
     async def _fetch_missing_blobs(self, job: Job) -> None:
-        """List every version's directory, whatever the progress file says."""
+        """Check that every version's files are complete, whatever the progress file says."""
 
         def list_missing_blobs(records: list[VersionRecord]) -> list[tuple[BlobId, VersionRecord]]:
             return [
-                (job.create_blob_id(record.version, digest), record)
+                (blob_id, record)
                 for record in records
-                for stored in [self._store.list_blobs(job.job_id, record.version, job.generation)]
-                for digest in job.get_retained_digests(record)
-                if digest not in stored
+                for digest in _list_needed_digests(job, record)
+                for blob_id in [job.create_blob_id(record.version, digest)]
+                if not self._store.has_complete_blob(blob_id)
             ]
 
         for page_index in range(job.latest_index // PAGE_SIZE, -1, -1):
-            records = await self._read_page(job, page_index)
+            if not (records := await self._read_page(job, page_index)):
+                await self._copy_blobs_of_lost_page(job, page_index)
             for blob_id, record in await asyncio.to_thread(list_missing_blobs, records):
                 await self._restore_blob(blob_id, record)
         for page_index in range(job.version_page_count):
             await self._check_blob(await self._versions.read_page_id(job, page_index))
+
+    async def _copy_blobs_of_lost_page(self, job: Job, page_index: int) -> None:
+        """Only the coordinators' directories still name them. A file's name is its digest."""
+        versions = list_page_versions(job, page_index)
+        request = ListBlobs(job.job_id, versions[0], versions[-1] + 1)
+        reply_count = self._replicator.count_coordinators()
+        for blob_id in await self._replicator.list_cluster_blobs(request, reply_count):
+            if blob_id.generation == job.generation and job.has_version(blob_id.version):
+                await self._check_blob(blob_id)
 
     async def _update_blobs(self, job: Job, progress: _Progress) -> None:
         """Delete and fetch the blobs that have changed between `progress` and `job`."""
@@ -320,7 +362,7 @@ class BlobRecovery:
         versions = {
             n for item in ranges for n in job.numbering.list_versions(item.start, item.stop)
         }
-        if job.artifact_digests != progress.artifact_digests:
+        if _list_artifact_digests(job) != progress.artifact_digests:
             versions.add(ARTIFACT_VERSION)
         # Every deletion comes first, because a fetch may need the space.
         missing_blobs = []
@@ -338,9 +380,8 @@ class BlobRecovery:
 
     def _get_progress(self, job: Job) -> _Progress:
         counts = job.latest.version + 1, job.version_page_count
-        return _Progress(
-            job.salt_digest, *counts, job.retained, self._disk_identity, job.artifact_digests
-        )
+        digests = _list_artifact_digests(job)
+        return _Progress(job.salt_digest, *counts, job.retained, self._disk_identity, digests)
 
     def _read_progress(self, job: Job) -> _Progress:
         """Blocks. A copy of a running node's disk can have a file that is ahead of its blobs."""
@@ -418,7 +459,7 @@ class BlobRecovery:
             page = await self._rebuild_page(job, page_index)
         except UnavailableError:
             page_id = await self._versions.read_page_id(job, page_index)
-            if not await self._replicator.is_blob_lost(page_id):
+            if not await self._is_blob_lost(page_id):
                 raise
             return []
         return [record for record in reversed(page) if record.version in versions]
@@ -438,7 +479,7 @@ class BlobRecovery:
         """Delete the blobs that `job` does not retain, and return the missing ones. Blocks."""
         missing_blobs = []
         for record in records:
-            digests = job.get_retained_digests(record)
+            digests = _list_needed_digests(job, record)
             kept = set(digests)
             stored = self._store.list_blobs(job.job_id, record.version, job.generation).keys()
             if not stored >= kept:
@@ -494,7 +535,7 @@ class BlobRecovery:
         for record in records:
             if record.version == ARTIFACT_VERSION:
                 await self._delete_unused_artifacts(job, record)
-            for digest in job.get_retained_digests(record):
+            for digest in _list_needed_digests(job, record):
                 size = await self._check_blob(job.create_blob_id(record.version, digest), record)
                 await asyncio.sleep(
                     max(size / _SCRUB_BYTES_PER_SECOND, _MIN_SCRUB_SECONDS_PER_BLOB)
@@ -503,7 +544,7 @@ class BlobRecovery:
     async def _delete_unused_artifacts(self, job: Job, record: VersionRecord) -> None:
         stored = await self._replicator.list_local_blobs(job, ARTIFACT_VERSION)
         # If a blob is absent, `record` may be damaged.
-        if not stored > set(job.get_retained_digests(record)):
+        if not stored > set(_list_needed_digests(job, record)):
             return
         # A command that commits after the read has written its artifacts after this time.
         unix_time = time.time() - UPLOAD_LIFETIME_SECONDS
@@ -523,19 +564,34 @@ class BlobRecovery:
                 self._failed_repairs[blob_id.job_id] = blob_id, record
                 self._request_listing(blob_id.job_id)
                 raise
+        else:
+            self._lost_blob_ids.discard(blob_id)
         return len(content or b"")
 
+    async def _is_blob_lost(self, blob_id: BlobId) -> bool:
+        """A coordinator that has confirmed the loss need not answer again."""
+        try:
+            is_lost = await self._replicator.is_blob_lost(blob_id)
+        except UnavailableError as error:
+            if isinstance(error, BlobReadError) or blob_id not in self._lost_blob_ids:
+                raise
+            return True
+        (self._lost_blob_ids.add if is_lost else self._lost_blob_ids.discard)(blob_id)
+        return is_lost
+
     async def _restore_blob(self, blob_id: BlobId, record: VersionRecord | None) -> None:
-        """`record` is None for a page."""
+        """`record` is None for a page, and for a blob that no readable record names."""
 
         async def is_retained() -> bool:
             """A blob can expire, or be pruned or deleted, while it is being fetched."""
+            if blob_id.job_id in self._view.snapshot.unreadable_jobs:
+                return True
             try:
                 job = await self._view.get_job(blob_id.job_id)
             except RefusalError:
                 return False
             return job.generation == blob_id.generation and (
-                record is None or blob_id.digest in job.get_retained_digests(record)
+                record is None or blob_id.digest in _list_needed_digests(job, record)
             )
 
         if not await is_retained():
@@ -548,7 +604,7 @@ class BlobRecovery:
         try:
             content = await self._replicator.fetch_blob(blob_id)
         except UnavailableError:
-            if not await self._replicator.is_blob_lost(blob_id):
+            if not await self._is_blob_lost(blob_id):
                 raise
             # Waiting for it would keep every coordinator unready, and stop every job.
             await self._view.read()
@@ -559,10 +615,16 @@ class BlobRecovery:
                 self._note_absence(blob_id, record)
                 await self._replicator.write_local_blob(blob_id, content)
 
+    def _note_repair(self, blob_id: BlobId) -> None:
+        """Like `_note_absence`, for a read. A version that is still being fetched is no loss."""
+        job = self._synchronized_jobs.get(blob_id.job_id)
+        if job and 0 <= blob_id.version <= job.latest.version:
+            self._request_listing(job.job_id)
+
     def _note_absence(self, blob_id: BlobId, record: VersionRecord | None) -> None:
         """A directory that has lost one blob after its listing may have lost others."""
         job = self._synchronized_jobs.get(blob_id.job_id)
         if not (job and record and record.version <= job.latest.version):
             return
-        if blob_id.digest in job.get_retained_digests(record):
+        if blob_id.digest in _list_needed_digests(job, record):
             self._request_listing(job.job_id)

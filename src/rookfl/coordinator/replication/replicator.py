@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, nullcontext
 from functools import partial
 
@@ -18,7 +18,7 @@ from rookfl.core.versions.forecast import estimate_version_sizes
 from rookfl.core.versions.publication import Publication
 from rookfl.node.peers.downloads import UNREADABLE_REPLY, GetBlob
 from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
-from rookfl.node.peers.lifecycle import PutBlob, RenewBlob
+from rookfl.node.peers.lifecycle import ListBlobs, PutBlob, RenewBlob
 from rookfl.node.peers.tasks import StoredVersion, StoreVersion
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.node.reachability import send_probe
@@ -65,6 +65,8 @@ class BlobReplicator:
         coordinator_urls: Mapping[str, str],
     ) -> None:
         self.versions = VersionIndex(view.store, self.read_blob)
+        # Called when a read has fetched a blob that the local disk lacks.
+        self.on_repair: Callable[[BlobId], None] = lambda _: None
         self._view = view
         self._transport = transport
         self._store = store
@@ -104,6 +106,28 @@ class BlobReplicator:
         except OSError:
             return UNREADABLE_REPLY
 
+    async def list_blobs_for_peer(self, request: ListBlobs) -> bytes:
+        arguments = request.job_id, request.first_version, request.stop_version
+        try:
+            blob_ids = await asyncio.to_thread(self._store.list_blob_ids, *arguments)
+        except OSError as error:
+            raise UnavailableError(f"{self._view.node.name} cannot list blobs: {error}") from error
+        return msgspec.msgpack.encode(blob_ids)
+
+    async def list_cluster_blobs(self, request: ListBlobs, min_reply_count: int) -> set[BlobId]:
+        """Return the blobs of the coordinators that answer, which include this one."""
+        calls = (self._transport.call(url, request) for url in self._coordinator_urls.values())
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        errors = [reply for reply in replies if isinstance(reply, BaseException)]
+        if len(replies) - len(errors) < min_reply_count:
+            raise UnavailableError(f"cannot list another coordinator's blobs: {errors[0]}")
+        return {
+            blob_id
+            for reply in replies
+            if not isinstance(reply, BaseException)
+            for blob_id in msgspec.msgpack.decode(reply, type=list[BlobId])
+        }
+
     async def has_local_generation(self, job_id: str, generation: int) -> bool:
         return await asyncio.to_thread(self._store.has_generation, job_id, generation)
 
@@ -116,6 +140,7 @@ class BlobReplicator:
         content = await self.read_local_blob(blob_id)
         if content is None:
             content = await self.fetch_blob(blob_id)
+            self.on_repair(blob_id)
             try:
                 await self.write_local_blob(blob_id, content)
             except UnavailableError as error:

@@ -17,6 +17,15 @@ class RenewBlob(PeerRequest, frozen=True):
     blob_id: BlobId
 
 
+class ListBlobs(PeerRequest, frozen=True):
+    """To a coordinator. The reply is a list of `BlobId`, of the job's last generation there."""
+
+    job_id: str
+    first_version: int
+    # Exclusive. None for no limit.
+    stop_version: int | None = None
+
+
 class AwaitCatchUp(PeerRequest, frozen=True):
     """To a coordinator. The reply is the ID of a job whose published blobs it lacks, or empty."""
 
