@@ -33,11 +33,23 @@ the version from the rest before it is ready itself.
 |---|---|---|
 | Every coordinator confirms that it has no intact copy | Yes | No replacement can lose more, and otherwise one lost blob would block every upgrade. |
 | A coordinator gets a read error | No | The copy may be intact. The message names that coordinator. Deleting the file there accepts the loss. |
-| A coordinator does not answer | No | As before. |
+| A coordinator does not answer | Only if it has confirmed the loss to this process | It may have a copy. |
 | The job's record cannot be decoded | Only on a disk that had the job | Nothing names its blobs, but a salvage needs them. If all were unready, a load balancer would stop the healthy jobs' commands too. |
 
 A read error is a short reply to `GetBlob` that has no blob's digest. An error status was the first idea. It looks like an unreachable peer,
 which keeps an emptied node from serving any job, for one bad sector. Release 0.6.0 treats the short reply as a copy that it failed to fetch, so a mixed cluster is safe too.
+
+## Blobs that no record names
+
+A lost page was at first treated like any lost blob, and [replacements then lost its versions](bugs/lost-page-stops-replication.md).
+
+| Option | Result |
+|---|---|
+| Be unready | Every replacement is blocked, with no remedy short of a restore. Not built. |
+| Rebuild the records from the manifests | It stops at the first archived or lost manifest, so it needs a second rule. The result has another digest, so it cannot replace the page. Not built. |
+| Copy the files that the other coordinators list for those versions | Chosen. A file's name is its digest, so each copy is checked. |
+
+The same request completes [an undecodable job](bugs/old-progress-covers-undecodable-job.md) beyond its `progress` file. There a majority of replies suffices, or one outage would make every node unready.
 
 ## What went wrong
 
@@ -50,6 +62,6 @@ The listing first reused the catch-up's code, which also deletes stray files, an
 
 ## Cost and limits
 
-- After each start the node lists every version's directory once, and reads each page of version records, before it is ready. It serves meanwhile.
+- After each start the node reads the header of every model and sum, hashes the other blobs, and reads each page of version records, before it is ready. It serves meanwhile.
 - A coordinator that stays more than 5 node timeouts behind is not ready.
 - A file that is deleted or damaged under a running node is unknown until the scrub or a read reaches it. A lost job directory is found within 10 s.

@@ -11,6 +11,7 @@ import pytest
 from hypothesis import settings
 
 from rookfl.cluster.local import LocalCluster
+from rookfl.etcd_supervisor.host_counter import delete_host_counters
 from rookfl.system.process.file_limit import raise_file_limit
 from testkit.compilation import compile_nodes
 from testkit.workers import limit_numeric_threads
@@ -31,8 +32,15 @@ def pytest_configure(config):
     if not hasattr(config, "workerinput"):
         directory = Path(tempfile.mkdtemp(prefix="rookfl-"))
         config.add_cleanup(lambda: shutil.rmtree(directory, ignore_errors=True))
+        config.add_cleanup(lambda: delete_host_counters(directory))
         os.environ["TMPDIR"] = str(directory)
         use_sparse_etcd(directory)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def delete_counters_at_exit(tmp_path_factory):
+    yield
+    delete_host_counters(tmp_path_factory.getbasetemp())
 
 
 def delete_large_files(directory):

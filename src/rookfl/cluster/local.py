@@ -27,6 +27,7 @@ from rookfl.cluster.node_files import (
 )
 from rookfl.core.masking.descriptor import HOLDER_COUNT
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.host_counter import delete_host_counters
 from rookfl.node.config import (
     CoordinatorConfig,
 )
@@ -109,12 +110,21 @@ class LocalCluster(ClusterDirectory):
 
     def __enter__(self) -> Self:
         self._exit_with_parent = True
-        self.start()
+        with contextlib.ExitStack() as stack:
+            stack.callback(self._delete_unused_counters)
+            self.start()
+            stack.pop_all()
         return self
 
     def __exit__(self, *exception_info: object) -> None:
         self.stop()
+        self._delete_unused_counters()
         self._exit_with_parent = False
+
+    def _delete_unused_counters(self) -> None:
+        """They are outside the directory, which may be temporary. `start` needs none of them."""
+        if not self.get_process_ids():
+            delete_host_counters(self.directory)
 
     def get_process_ids(self) -> dict[str, int]:
         """Return the running nodes. Each process ID is also the ID of the node's process group."""

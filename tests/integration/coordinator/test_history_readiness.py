@@ -8,8 +8,11 @@ import pytest
 
 from rookfl.client import OperatorClient
 from rookfl.protocol.evaluations import VersionReference
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state.records import JOB_PREFIX
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, send_request
+from testkit.operations import connect_store
 from testkit.waiting import poll_until, wait_until
 from tests.integration.coordinator.blobs import (
     get_job_directory,
@@ -150,10 +153,16 @@ async def test_undecodable_job_is_completed_beyond_an_old_progress_file(coordina
     await coordinator.stop_node(should_empty=False)
     await job.operator.roll_back_job(job.job_id, 1)
     peer_directory = get_job_directory(job, coordinator.cluster.coordinator_names[1])
+    await wait_until(
+        lambda: len(list_intact_blobs(peer_directory)) > len(coordinator.expected_blobs)
+    )
     coordinator.expected_blobs = list_intact_blobs(peer_directory)
-    async with damage_job_record(job):
-        coordinator.start_node()
-        await coordinator.assert_complete_once_ready()
+    await job.operator.pause_job(job.job_id)
+    async with connect_store(job.cluster) as store:
+        key = JOB_PREFIX + job.job_id
+        await store.transact(Transaction(key, puts={key: b"undecodable"}))
+    coordinator.start_node()
+    await coordinator.assert_complete_once_ready()
 
 
 async def test_truncated_blobs_are_fetched_before_readiness(coordinator):
