@@ -10,6 +10,7 @@ from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.protocol.errors import UnavailableError
+from tests.state_machine import portfolio as portfolios
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS, Connection
 from tests.state_machine.portfolio import run_portfolio
 from tests.state_machine.scenarios import get_leader_host, run_scenario
@@ -131,3 +132,25 @@ def test_job_leaves_a_leader_that_reaches_only_other_aggregators(job_count):
         assert portfolio.get_snapshot().leader == snapshot.leader
 
     run_portfolio(job_count, check_cluster)
+
+
+def test_coordinator_that_replaces_a_deriver_loads_the_parent_before_the_close(monkeypatch):
+    monkeypatch.setattr(derivation, "_MIN_PARALLEL_MODEL_SIZE", 0)
+    monkeypatch.setattr(portfolios, "TRAINING_SECONDS", 20.0)
+    load_inputs, phases = VersionDeriver._load_inputs, {}
+
+    async def record_phase(deriver, job, round_id):
+        phases[deriver._view.node.name, round_id] = job.active_round.phase
+        return await load_inputs(deriver, job, round_id)
+
+    async def check_cluster(portfolio):
+        await asyncio.sleep(10)
+        leader, lost, _, substitute, _ = portfolio.get_snapshot().rank_coordinators("job-00")
+        assert (leader.name, 1) in phases
+        assert (substitute.name, 1) not in phases
+        portfolio.hosts[lost.name].process.kill()
+        await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+        assert phases[substitute.name, 1] == "open"
+
+    monkeypatch.setattr(VersionDeriver, "_load_inputs", record_phase)
+    run_portfolio(1, check_cluster)

@@ -46,6 +46,7 @@ from rookfl.node.peers.tasks import StoredVersion, StoreVersion
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_planned_round
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.step_timer import StepTimer
 from rookfl.system.tasks import has_failed, start_task
@@ -124,6 +125,8 @@ class VersionDeriver:
         self._step_slots = asyncio.Semaphore(_MAX_CONCURRENT_STEP_COUNT)
         view.events.job_listeners.append(self._discard_derivation)
         view.events.job_listeners.append(self._schedule_preload)
+        self._ready_instances: set[str] = set()
+        view.events.listeners.append(self._preload_after_failure)
 
     async def derive_version(
         self,
@@ -290,14 +293,24 @@ class VersionDeriver:
             return
         if job_id in self._preloads:
             self._preloads.pop(job_id)[1].cancel()
-        if active and not active.evaluation_id:
+        if active:
             loop = asyncio.get_running_loop()
             loop.call_later(_PRELOAD_DELAY_SECONDS, self._start_preload, job_id, active.round_id)
+
+    def _preload_after_failure(self, snapshot: Snapshot) -> None:
+        """This node may replace a lost deriver, and may not have caught up on the parent yet."""
+        previous = self._ready_instances
+        self._ready_instances = set(snapshot.get_ready_nodes("coordinator"))
+        if previous - self._ready_instances:
+            for job_id, heads in snapshot.shard_heads.items():
+                self._start_preload(job_id, heads[0].round_id)
 
     def _start_preload(self, job_id: str, round_id: int) -> None:
         snapshot, node = self._view.snapshot, self._view.node
         job = snapshot.jobs.get(job_id)
         if not (job and (active := job.active_round) and active.phase is Phase.OPEN):
+            return
+        if active.evaluation_id or job_id in self._preloads:
             return
         is_asked = is_derived_in_parallel(job) and node in snapshot.list_derivers(job_id)
         if active.round_id == round_id and (
