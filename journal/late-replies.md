@@ -37,8 +37,8 @@ One machine could not show it, since its loops were never both slow and flooded.
 | A node that does not work for a job asks two of its aggregators for a copy, and loads the models only if both fail. | A redirect would also work, but every node serves these URLs today. |
 | It fetches two manifests at a time, keeps 64, and starts with the job's derivers. | All nodes started with the same coordinator. |
 | A cancelled request runs to its end, unless it sends or fetches a whole file. | HTTP/1.1 cancels by closing. A file of 8 to 18 MB costs more than a handshake. |
-| etcd's timeouts and all hedges count at most 0.1 s of each loop iteration (`limit_wait`). | A transaction's reply needs about ten iterations, so at 0.2 s each a node "lost etcd" although etcd had answered at once. That happened 8 times in 90 s without a fault, and preceded the elections. |
-| A follower answers `StoreVersion` with "not yet" after one node timeout, and the leader asks again. It hedges after its own derivation's time instead of half of it. | A third of those requests timed out after 6 s. The leader then sent 44 MB to a follower that was about to have them. |
+| etcd's timeouts and all hedges count at most 0.1 s of each loop iteration (`limit_wait`). | A transaction's reply needs about ten iterations, so at 0.2 s each a node times out although etcd answers at once. Coordinators "lost etcd" 8 times in 90 s without a fault, and each election followed such a loss. In the later runs they never did. |
+| A follower answers `StoreVersion` with "not yet" after one node timeout, and the leader asks again. It hedges after its own derivation's time instead of half of it. | A quarter of those requests timed out after 6 s. The leader then sent 44 MB to a follower that was about to have them. |
 | A coordinator collects garbage by time, as an aggregator does. | Collections took 9% to 11% of its time, and now 1.4% to 2%. |
 
 ## Leadership
@@ -54,3 +54,56 @@ One machine could not show it, since its loops were never both slow and flooded.
 | A TCP handshake as the evidence of life | The kernel completes it for a paused process too, whose failover would take 10 s instead of 2. |
 | Heartbeats from a thread or a process of their own | They would go on while the loop that leads the jobs is stuck. |
 | A cap on the jobs of one coordinator | The jobs gathered because the others counted as dead or resigned. A cap would then leave jobs without a leader. The placement already balances over the live ones, and never over a minority. |
+
+## Memory
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A TLS connection keeps a buffer of the size of its largest write. | On loopback, 19 MB for each connection that had served 16 MB; 5.2 MB with writes of 4 MiB, and 2.3 with 1 MiB | A reply is written in blocks of 2 MiB. Smaller ones would each wait for a busy loop. |
+| My first `limit_wait` was a closure that scheduled itself. That cycle kept each task and its blobs until a full collection, which had just become rarer. | The second run below had 6.2 GiB. Locally, all of 1.6 to 2.0 GiB of garbage hung on that cycle, and without it none had a large buffer. | It is an object, and a test checks that no cycle remains. |
+
+## Results
+
+One run each, on other machines of the same types, with the region of two coordinators cut off 170 s after the start. The changes were measured only together.
+
+| | deead80c | With all but the memory's changes and most of the selectors' | 77aff7f2 | Target |
+|---|---|---|---|---|
+| Seconds observed without the region | 95 | 134 | 150 | |
+| Versions a second, before; without the region | 0.84; 0.03 | 1.21; 0.74 | 1.35; 1.09 | |
+| Each job's longest wait, s | 84 to 130, until the end | 33 to 77 | **23 to 42** | |
+| That less its usual round, s | 47 to 104 | 14 to 62 | **8 to 24,** median 14.5 | 15 |
+| Elections, before; without the region | 3; 8 | 0; 1 | **0; 0** | 0; 1 |
+| Live coordinators taken for dead, before the loss | 32 log lines | 0 | 0 | |
+| Most jobs on one survivor | 24 | 13 | **10** | 10 |
+| A coordinator's peak memory, GiB | 3.3, without a catch-up | 6.1 | **3.07,** with the catch-up | 3 GB |
+| Attempts lost | 0 | 0 | 0 | 0 |
+| Verified | Not tried | Not tried | **All 368 versions** | All |
+
+- In the last run the cluster's leader was outside the lost region, so no election was due. In the second it was inside, and one election replaced it after 3.5 s.
+- The hosts took 7% to 31% of the survivors' time in the first run, and 1% to 4% in the last. In the second they took 63% to 76% of one survivor's for 35 s.
+  Its loop then paused for up to 2.4 s, it counted as dead, and its jobs moved. So the middle column overstates what the selectors' changes gained, and the first is worse than an earlier run of that commit (37 to 114 s).
+- In the last run, 28 of 44 machines of phones reported a saturated process at some time.
+- Three of the five longest waits there had 9 to 11 s for the parent's blobs, on a survivor that had not derived that job before. It now loads them as soon as a coordinator fails. That came after the run.
+
+## What remains: bulk work on the control loop
+
+Eleven jobs missed the 15 s. [The time's table](time-breakdown.md#the-eighth-question) shows that every step is slower on three coordinators, whose machines are 60% idle.
+
+| A surviving coordinator's main thread, by samples | No fault (all five) | 5 to 35 s after the loss | 50 to 80 s after it |
+|---|---|---|---|
+| TLS reads and writes, with their waits for the interpreter lock | 25% | 19% | 20% |
+| TLS handshakes | 2% | 19% | 7% |
+| Idle, or inside uvloop | 32% | 11% | 15% |
+
+No other function has 3%. Its timers are late by 0.07 to 0.12 s in the mean, and a commit takes 0.8 s instead of one round trip of 0.15 s. OpenSSL releases the interpreter lock for each record of 16 KiB,
+and the optimizer's threads take it. Per second, a coordinator also sends about 200 polls, of which up to 94 are `GetFleetRanks`, and catches up on 21 MB of versions that it has not derived.
+
+**A design for that, which was not built.** Each coordinator starts two worker processes, with a port of their own and the same blob directory. A job belongs to one worker, by a hash of its ID.
+
+1. The workers serve `GetBlob`, `GetModelPart`, `PutBlob` and `StoreVersion`, and run `ShardReducer`, the optimizer, `store_blobs` and the catch-up's fetches. `Node` gets their URLs; a node without them is asked as today.
+2. The leader's own derivation becomes a `StoreVersion` to its own worker. The reply grows by the version's record, its manifest and the guard's levels, which is all that the driver reads of a `Publication`.
+3. A worker follows etcd with a `ClusterView` that writes no heartbeat. It replies with its coordinator's instance, so the publishing transaction is fenced as today. Its exit ends the coordinator.
+4. Private and plugin jobs send their blobs from the worker, since only the leader derives them.
+
+The control loop then keeps polls, commits and cohorts, about 40% of today's samples. The alternative to compare is one more event loop in a thread, which needs no protocol but keeps the shared lock.
+Independently, one `GetFleetRanks` per node for all jobs would remove up to half of the polls, and a hedge that sees a transfer's progress would save the 14% to 43% of blob fetches that are now cancelled.

@@ -107,7 +107,8 @@ One run each, with all changes together but the probes of waiting versions, and 
 | Versions | 0 | 6, the first after 28 s |
 | Resignations | 4 | 3 |
 
-The third coordinator also missed heartbeats and probes, which still makes leaders resign. Without the long pause, the old code kept publishing.
+The third coordinator also missed heartbeats and probes, which then made leaders resign. Without the long pause, the old code kept publishing.
 
 **The sixth run's busy loops were not reproduced.** One was 99% busy in user mode for 14 s while it led no job, moved 2 MB/s, and still forwarded etcd's log lines within 20 ms.
 I suspected the closed connections, whose 30 s match the end of that period. But the local loops stayed below 30%, also with the two coordinators disconnected, and a profile showed no dominant function.
+The cause was [a queue of abandoned connections](late-replies.md#the-count).

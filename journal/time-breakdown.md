@@ -271,3 +271,27 @@ The first two overlap. Half of d4def0b's time needs rounds of 6.3 s.
 At deead80c the full portfolio [stalled after a region's loss](bugs/portfolio-collapses-under-overload.md), and about 30% of each surviving coordinator's loop was TLS handshakes.
 A sixth of the cohorts did not stall, and two attempts on one machine gave at most 17 new connections a second. So only the full size can tell **which requests open those connections,
 and whether the jobs keep publishing once late replies cost neither connections nor leaderships.** The smallest cluster for that is the sixth run's servers, and 45 machines of 3 cores for the phones.
+
+## The eighth answer: the jobs keep publishing
+
+[late-replies](late-replies.md) has the count, the changes and three runs. The last, at 77aff7f2, was verified, with each job on its own machine in 130 s. Seconds over all 24 jobs, as median / 90% / worst:
+
+| Phase | No fault (123 versions) | Region lost (163) | Limit |
+|---|---|---|---|
+| A round of 6,000 invited | 13.9 / 15.8 / 17.9 | 17.5 / 28.6 / 30.4 | 4.4 |
+| A round of 600 invited | 16.4 / 20.3 / 24.1 | 21.3 / 30.6 / 42.1 | Its budget of about 12, and 0.9 |
+| Opening to close | 11.9 / 12.6 / 18.0 | 12.3 / 15.2 / 20.0 | |
+| The close's commit | 0.2 / 1.1 / 3.0 | 0.7 / 1.9 / 6.2 | One round trip |
+| The sum | 0.9 / 2.0 / 3.8 | 1.4 / 3.0 / 15.8 | 0.35 |
+| The optimizer, with its queue | 0.6 / 1.1 / 2.2 | 0.8 / 1.3 / 2.7 | 0.1 |
+| The store on a majority | 1.3 / 3.0 / 4.5 | 2.5 / 6.5 / 15.7 | |
+| The publication's commit | 0.3 / 0.9 / 1.7 | 0.9 / 2.6 / 5.4 | One round trip |
+| The next plan; the opening's commit | 0.0; 0.3 / 1.1 / 4.4 | 0.5; 0.8 / 2.3 / 4.3 | One round trip |
+
+| A coordinator | No fault | Region lost |
+|---|---|---|
+| Its event loop on a core; its process, in cores | 46% to 58%; 1.4 to 1.8 | 53% to 54%; 1.9 to 2.0 |
+| Its machine idle; waiting for the disk | 48% to 68%; 1% | 58% to 63%; 1% |
+
+The last jobs were last because their rounds stayed open 3 to 10 s longer for repeated uploads, and then closed together, while one survivor still fetched their parents.
+The floor of the added wait is about 8 s: 3.5 s until the loss is detected and the jobs have moved, and a third of a round for the repeated uploads. The best job had that.

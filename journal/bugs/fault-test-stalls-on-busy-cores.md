@@ -54,6 +54,13 @@ after a restart of all nodes, only that delay keeps a coordinator with an empty 
 The readers ask for about 400 reads a second, and a starved run achieved under half of those, so they take most of any CPU time that the servers give up. A third of the load's time is its TLS handshakes.
 In the P11, a secure round had 18 of 20 updates after two aggregators lost their disks 10 s into it. One timely phone's two status requests timed out; whether the phone or the server was late is not known.
 
+**With [the tolerance of late replies](../late-replies.md) it still fails.** One run at 77aff7f2, on three cores of a machine with a load average of 40 to 85, had 38 versions, 10 violations of P18, one of P11, and no lost update.
+One leader handed over, as `flapping`. 19 attempts were abandoned within the failure model, and the logs' reason is a missed quorum.
+In the P11, both owners of a secure round lost their disks 7.5 s into it. Their shards moved at 10 s, and of 23 phones that had begun in time, 14 were counted at the deadline.
+
+So the product's part is that a failover's seconds, and an upload's restart from its first byte, count against a fixed deadline. **Next:** move a round's deadline by the time that a shard had no owner.
+Devices are told the deadline in their assignment, and time their retries by it, so all three clients would have to learn the new one. That was not tried. It would not help the rounds without a fault, whose phones lack CPU time.
+
 **Fixed on the way.** [The leadership moved between equal coordinators](leadership-moves-between-busy-coordinators.md), and
 [a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt. Neither is confirmed as the reported run's cause.
 [Slow commits made devices sleep too long after a pause](slow-commits-lengthen-check-in-period.md), which cost a job in `short.toml` 28 s after the restart of all nodes.
@@ -65,4 +72,5 @@ At 6f90d41, `short.toml` failed its one run on three cores with a gap of 36.9 s 
 Two false reports of the checker were repaired. It drew updates of private jobs without the required `fine_tune` (C4).
 It also judged a refused download by the phone's latest offer, and not by the offer of that file, whose round had ended (P13).
 
-**Test.** `python -m tests.robustness --seed 9415 --duration 300` on three cores, which takes 7 minutes.
+**Tests.** `test_uploads_that_began_in_time_survive_their_aggregator` in `tests/state_machine/test_slow_failover.py` is the expected failure for the P11, and passes without its fault.
+The whole case is `python -m tests.robustness --seed 9415 --duration 300` on three cores, which takes 7 minutes.

@@ -1,36 +1,31 @@
-# The whole portfolio publishes almost nothing on saturated machines
+# The whole portfolio slows down too much after a region's loss
 
 Status: open
 
-24 full-size jobs no longer collapse while their fleet arrives. **In the latest run they stalled after a region's loss, and no run on separate machines has tested the fix for that.**
+**The stall is fixed, and the wait is still too long.** In the latest run, 24 full-size jobs kept publishing while a region was cut off for 150 s, lost no attempt, and had all 368 versions verified.
+Each job's longest wait was 8 to 24 s above its usual round, against a target of 15 s and a floor of about 8 s. A coordinator had 3.07 GiB, against a target of 3 GB.
 
 | [Run](../time-breakdown.md) | Before a loss | After a region's loss | Verified |
 |---|---|---|---|
 | Third, f0af6e8b | 21 versions and 16 abandoned attempts in 215 s | Not reached | None |
 | Fifth, 6843ffa2 | Rounds of 18 to 52 s, and up to 18 jobs on one coordinator | A common stall of 50 s | 84 of about 300 versions |
 | Sixth, 82db65cd | Rounds of 19 to 31 s, and no abandoned attempt | Almost no version for two minutes | None finished within the 120 s that all jobs shared |
+| deead80c, by an independent tester (a model) | Rounds of 20 s | Waits of 37 to 114 s, and all jobs on one coordinator | All 336 |
+| deead80c again | Rounds of 19 to 25 s | 3 versions in 95 s | Not tried |
+| 77aff7f2 | Rounds of 14 to 16 s | Waits of 23 to 42 s, and at most 10 jobs on one coordinator | All 368 |
 
 ## After a region's loss
 
-All jobs sent their versions to all coordinators at once, and every transfer timed out. [They now take turns](../overload-control.md#versions-in-transit). These remain:
+**The cause of the stall.** A coordinator accepted one connection per loop iteration, and the selectors opened more than that for the phones that had failed over. Its accept queue then held only abandoned connections,
+so no peer could connect for over a minute. Late heartbeats and probes moved the leaderships on top of that. [late-replies](../late-replies.md) has the count, the fixes and the runs.
 
-- The loops of two coordinators were up to 99% busy in user mode, also with no job to lead and 2 MB/s of traffic. No local run showed that, so its cause is unknown.
-- A leader whose peers answer late resigns, and all its jobs move to one coordinator that is as busy.
-- A coordinator that catches up asks the lost ones first whether a blob still exists, and waits for their timeout.
+Checks of retries without a delay, of TLS buffers, of status requests and of the dashboard had found nothing, since none combined a slow loop with many new connections.
+That all jobs sent their versions at once was [a second cause](../overload-control.md#versions-in-transit).
 
-In those 14 s the process used 1.02 cores, of which 0.04 were in the kernel, so other threads did almost nothing. These causes did not appear, in one run each:
+**Cost.** A coordinator that hangs but still answers polls keeps its leaderships for 10 s instead of 2 to 4. A partial partition is acted on up to 2 s later. A loaded leader waits up to 10 s instead of 4 before it sends a version to another follower.
 
-| Suspect | Check | Result |
-|---|---|---|
-| A retry or wait that returns at once, in catch-up, `StoreVersion`, hedged calls or elections | The virtual clock, with 23 blocked jobs of a tiny model, six aggregators, two of five coordinators cut off, and a third that stores nothing, for 112 s | At most 0.04 s of CPU per second on a coordinator without jobs. The task count did not grow, and all jobs resumed after the partition. |
-| TLS buffers of stalled or cancelled connections | uvloop on loopback, 60 blobs of 16 MiB to a paused peer, and 60 replies of 8 MiB to a paused reader | At most 4% of a core at either end. This had the connection resets, which the sixth run lacked. |
-| Job status and the operator client's probes | By reading | The observer sends at most 12 requests a second, and its stalled requests share one series of probes. |
-| The dashboard's tasks, the health monitor and etcd's client | By reading | Each loop sleeps, or waits for a reply or a snapshot. |
-
-The checks lacked full-size job records, the heartbeats of a large cluster, and a fragmented heap of 3 GB.
-The logs end before the lost coordinators return, so they do not show why no verification finished. `verify_languages` has one deadline for all jobs, and reports a slow job like one without an answer.
-
-**Next.** Repeat the sixth run, and profile the remaining coordinators during the loss.
+**What remains.** Blobs, sums and the optimizer share a thread and an interpreter lock with the commits, so every step takes two to three times as long on three coordinators.
+**Next.** Move that work to other processes, [as designed](../late-replies.md#what-remains-bulk-work-on-the-control-loop).
 
 ## While the fleet arrives
 
@@ -65,4 +60,5 @@ The control plane held: the coordinators had no election, and a version took 3.3
 
 The fifth and sixth runs had [these fixes](../overload-control.md), and started the jobs 3 s apart.
 
-**Test.** `tests/state_machine/test_overload.py` and `test_blob_transfers.py` cover the servers' rules. The whole run's command is in `benchmarks/portfolio/hosts.py`.
+**Tests.** `test_blobs_bypass_the_loop_that_commits` in `tests/integration/coordinator/test_control_loop.py` is the expected failure. `tests/unit/node/test_late_replies.py`, `tests/unit/aggregator/test_shared_manifests.py`,
+and `test_late_coordinators.py`, `test_overload.py` and `test_blob_transfers.py` in `tests/state_machine` cover the fixes. The whole run's command is in `benchmarks/portfolio/hosts.py`.
