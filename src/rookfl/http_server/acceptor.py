@@ -26,6 +26,8 @@ _ACCEPTS_PER_TURN = 32
 _TLS_BACKLOG = 512
 # A listener for first contacts refuses the connections beyond this length of its accept queue.
 _MAX_QUEUED_COUNT = _TLS_BACKLOG // 2
+# It first tries for this long to empty the queue, which a pause of its own loop also fills.
+_DRAIN_SECONDS = 1.0
 _PAUSE_SECONDS = 0.01
 # After these errors the connection stays in the accept queue, so the listener stays readable.
 _EXHAUSTION_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
@@ -51,6 +53,8 @@ class Acceptor:
         listener, policy = open_listener(address, tls)
         self._listener = listener
         self._serves_first_contacts = serves_first_contacts
+        # The time since which the accept queue has not been empty.
+        self._queued_since = math.inf
         self._context = None
         if tls and policy:
             self._context = create_tls_context(tls, policy, not serves_first_contacts)
@@ -134,9 +138,16 @@ class Acceptor:
         except OSError as error:
             if error.errno in _EXHAUSTION_ERRORS:
                 self._pause_accepting()
+        finally:
+            if self._serves_first_contacts and not count_queued_connections(self._listener):
+                self._queued_since = math.inf
 
     def _shed_queued_connections(self) -> None:
         """A loop that lacks CPU time accepts too slowly to fill the handshake queue."""
+        now = time.monotonic()
+        self._queued_since = min(self._queued_since, now)
+        if now < self._queued_since + _DRAIN_SECONDS:
+            return
         excess_count = count_queued_connections(self._listener) - _MAX_QUEUED_COUNT
         # An early close would make a client retry at once, so the kernel drops the rest.
         for _ in range(min(excess_count, self._count_free_descriptors())):

@@ -412,8 +412,20 @@ async def test_busy_server_polls_on_a_timer_and_stops_when_it_is_idle(monkeypatc
         assert (await send_request(clients[0], "/"))[0] == 200
 
 
+async def test_first_contacts_that_arrive_during_a_pause_are_served(monkeypatch):
+    monkeypatch.setattr(acceptor, "_MAX_QUEUED_COUNT", 3)
+    async with start_server(handle_request, serves_first_contacts=True) as server:
+        for pause_seconds in (0, 1.1):
+            sockets = [socket.create_connection((HOST, server.port)) for _ in range(8)]
+            time.sleep(pause_seconds)  # noqa: ASYNC251
+            clients = [await asyncio.open_connection(sock=item) for item in sockets]
+            server.writers += [writer for _, writer in clients]
+            assert [(await send_request(client, "/"))[0] for client in clients] == [200] * 8
+
+
 async def test_long_accept_queue_of_first_contacts_is_refused(monkeypatch):
     monkeypatch.setattr(acceptor, "_MAX_QUEUED_COUNT", 3)
+    monkeypatch.setattr(acceptor, "_DRAIN_SECONDS", 0)
     monkeypatch.setattr(acceptor, "_SHED_DELAY_SECONDS", 0)
     async with start_server(handle_request, serves_first_contacts=True) as server:
         # The server's loop does not run between these calls.
