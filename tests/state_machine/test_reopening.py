@@ -55,10 +55,11 @@ class ProbingFleet(Fleet):
     async def _call(self, url, operation):
         if url is None:
             return await super()._call(url, operation)
-        view = self.environment.get_hosts("aggregator")[1].view
         instance = self.environment.hosts[url.split("/")[0]].view.node.instance
         task = asyncio.create_task(super()._call(url, operation))
         while not (await asyncio.wait([task], timeout=1.5))[0]:
+            hosts = self.environment.get_hosts("aggregator")
+            view = next(h.view for h in (hosts[1], hosts[2]) if not h.process.is_killed)
             if instance not in view.snapshot.live_nodes:
                 task.cancel()
                 raise UnavailableError(f"{instance} is dead")
@@ -88,6 +89,12 @@ async def read_manifest(environment, version):
     record = await host.service.replicator.versions.read_version(job, version)
     blob_id = job.create_blob_id(version, record.manifest_digest)
     return decode_manifest(await host.service.replicator.read_blob(blob_id))
+
+
+def kill_uncommitted_owner(environment, view):
+    """A shard whose members have all reported is committed before the close, and loses nothing."""
+    head = min(view.snapshot.shard_heads[JOB_ID], key=lambda head: head.update_count)
+    environment.hosts[get_node_name(head.owner)].process.kill()
 
 
 def list_receipts(fleet, round_id):
@@ -140,9 +147,8 @@ def test_delayed_request_does_not_close_a_reopened_shard():
     async def check_cluster(environment):
         config = structs.replace(CONFIG, quorum=FINISHER_COUNT)
         fleet, view, closed = await wait_for_close(environment, config)
-        # A shard whose members have all reported is committed before the close.
-        lost, *_, head = sorted(view.snapshot.shard_heads[JOB_ID], key=lambda h: h.update_count)
-        environment.hosts[get_node_name(lost.owner)].process.kill()
+        kill_uncommitted_owner(environment, view)
+        head = max(reversed(view.snapshot.shard_heads[JOB_ID]), key=lambda head: head.update_count)
         view = environment.hosts[get_node_name(head.owner)].view
         await fleet.wait_until(lambda job: job.active_round.phase is Phase.OPEN)
         await view.read()
@@ -171,15 +177,15 @@ def set_weight_quorum(monkeypatch, update_count):
 def test_round_that_loses_its_weight_quorum_after_the_close_reopens(monkeypatch):
     async def check_cluster(environment):
         config = structs.replace(CONFIG, quorum=10, correct_dropout=False)
-        fleet, _, closed = await wait_for_close(environment, config)
-        environment.get_hosts("aggregator")[0].process.kill()
+        fleet, view, closed = await wait_for_close(environment, config)
+        kill_uncommitted_owner(environment, view)
         ended = (await fleet.wait_for_rounds(3))[2]
 
         assert ended.closed_at > closed.closed_at
         manifest = await read_manifest(environment, 3)
         assert sum_correction_weights(manifest.updates) >= manifest.plan.weight_quorum
 
-    set_weight_quorum(monkeypatch, CONFIG.quorum)
+    set_weight_quorum(monkeypatch, FINISHER_COUNT)
     run_scenario(check_cluster)
 
 
