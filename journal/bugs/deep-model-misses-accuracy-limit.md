@@ -28,10 +28,10 @@ and 15 of all 65.
 | The true dropout rates, for the pooled text | The same | 48.24 | 50.45 | 2.87 | 27,907 |
 
 **Wrong guess: that the oracle's 51.65 showed a fault of the weights.** That oracle knows the dialects and weights them equally, as the test does, whereas the baseline trains on the pooled text.
-An exact correction of the dropout gains only 0.1 points. The short budgets cost 0.4, which this model never regains, because its rate decays meanwhile.
+Over rounds 141 to 180, the four rows have 49.85, 50.08, 50.23 and 50.25. So an exact correction of the dropout gains nothing, and the budgets cost 0.4 points.
 
-Without short budgets the case ends at its limit, within the noise of a run, and round 60 takes 4,520 s instead of 1,422. So that was not made the default.
-The remaining 2.9 points are the optimizer's. A schedule that advances with the examples instead of the rounds is untried.
+The attempt without short budgets regains 0.2 of that, still misses the limit, and reaches round 60 after 4,520 s instead of 1,422. So it was not made the default.
+The remaining 3 points are the optimizer's. A schedule that advances with the examples instead of the rounds is untried.
 
 ## The cause of the loss against 0.4.0
 
