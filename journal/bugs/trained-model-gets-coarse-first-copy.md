@@ -18,6 +18,8 @@ The first two rounds no longer [open before the slow prefetches end](../shorter-
 | 22 | 24.7, 153, 231 | 24.5, 172, 252 |
 | 23 | 22.2, 135, 208 | 21.7, 152, 226 |
 
+A first round that deead80c opened on coarse copies can be abandoned during a rolling upgrade, because upgraded aggregators no longer serve them. A tester (a model) showed that, and the next attempt opened.
+
 The virtual clock never had the early openings, whose gain had been estimated at up to 9 s.
 
 **Test:** `tests/unit/core/rounds/test_initial_copy.py`.

@@ -14,6 +14,7 @@ from msgspec import UNSET, UnsetType
 from rookfl.core.aggregation.clipping import compute_max_ordinary_norm
 from rookfl.core.aggregation.outliers import compute_norm_limit
 from rookfl.core.records.manifest import LearningState, NormBounds, UpdateEntry
+from rookfl.core.records.outliers import OutlierLimits
 
 # A job's norm limit stays above the limit that its first round gives with this least ratio.
 _INITIAL_NORM_RATIO = 16.0
@@ -46,6 +47,16 @@ def advance_norm_bounds(
         _compute_margin(norms, state.clip_norm, decay * bounds.clip_margin, max_norm),
         _compute_margin(control_norms, control_norm, decay * bounds.control_margin, math.inf),
     )
+
+
+def rescale_norm_bounds(
+    state: LearningState, limits: OutlierLimits | None
+) -> NormBounds | UnsetType:
+    """New `training` settings scale every norm, as the third quartile behind `limits` shows."""
+    bounds, previous = state.norm_bounds, state.outlier_limits
+    if not (bounds and previous and limits) or limits.training_digest == previous.training_digest:
+        return bounds
+    return NormBounds(bounds.min_norm_limit * limits.min_weights_norm / previous.min_weights_norm)
 
 
 def _compute_margin(

@@ -12,7 +12,7 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.convergence import advance_convergence
 from rookfl.core.aggregation.delta_parts import advance_control_clip_norm, plan_control_clip_norm
-from rookfl.core.aggregation.norm_bounds import advance_norm_bounds
+from rookfl.core.aggregation.norm_bounds import advance_norm_bounds, rescale_norm_bounds
 from rookfl.core.aggregation.outliers import (
     compute_outlier_limits,
     create_outlier_rule,
@@ -212,6 +212,7 @@ def advance_norm_limits(
         clip_norm=compute_next_clip_norm(plan, references),
         control_clip_norm=advance_control_clip_norm(plan, references),
         outlier_limits=limits,
+        norm_bounds=rescale_norm_bounds(state, limits),
     )
     if config.privacy:
         return state

@@ -189,3 +189,19 @@ def test_broken_build_below_the_first_norm_limit_sets_no_clip_norm(broken_count)
         job.run_attempt(deltas[broken_count:] + HONEST_DELTAS[:broken_count])
         clip_norms.append(job.manifest.plan.clip_norm)
     assert clip_norms == sorted(clip_norms, reverse=True)
+
+
+def test_lower_rate_lowers_the_minimum_of_the_norm_limit():
+    job, deltas = Job(), [0.1 * delta for delta in HONEST_DELTAS]
+    job.run_attempt(HONEST_DELTAS)
+    job.config = structs.replace(job.config, training={"learning_rate": 0.01})
+    job.run_attempt(deltas)
+    assert job.run_attempt([*deltas, 100 * deltas[0]]) == {"norm": 1}
+
+
+def test_higher_rate_raises_the_minimum_of_the_norm_limit():
+    job, deltas = Job(), [HONEST_DELTAS[0], *(0.01 * delta for delta in HONEST_DELTAS)]
+    job.run_attempt([0.2 * delta for delta in HONEST_DELTAS])
+    assert not job.run_attempt(deltas)
+    job.config = structs.replace(job.config, training={"learning_rate": 10.0})
+    assert [job.run_attempt([10 * delta for delta in deltas]) for _ in range(2)] == [{}, {}]
