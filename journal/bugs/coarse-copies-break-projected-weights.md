@@ -6,7 +6,7 @@ An independent tester (a model) saw both in process, with the transfer times of 
 
 **Pruning.** Two of the three variants of a copy have no code for 0. Devices that reapplied their mask sent the difference as a delta, which the optimizer amplified.
 A regression was published with pruned weights of RMS 0.01 to 0.04, and a loss of 0.059. A block with an exact 0 now has the same, finer grid in every variant.
-The weights stay 0, and the loss is 0.021. Such a block needs up to 1.6 more bits per value. During a rolling upgrade, old and new aggregators derive different copies of it.
+The weights stay 0, and the loss is 0.021. Such a block needs up to 1.6 more bits per value. A job of format 6 keeps its copies until it is upgraded.
 
 **Normalization.** Embeddings whose rows the devices scale to norm 1 oscillated between norms of 1.0 and 1.4, and 10 of 90 attempts were abandoned.
 

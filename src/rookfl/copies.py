@@ -39,7 +39,8 @@ class ModelStep:
         self, config: JobConfig, content: bytes, parent_content: bytes, lookahead: float = 0
     ) -> None:
         """`lookahead` is the model's `VersionRecord.copy_lookahead`."""
-        self._lookahead = lookahead
+        # During a rolling upgrade, a job of format 6 needs the bytes that its assignments name.
+        self._lookahead, self._keeps_zeros = lookahead, config.format_version > 6
         self._model = view_tensors(content)
         roles = resolve_roles(config, self._model, get_metadata(content))
         exact_tensors = find_exact_tensors(config, self._model, roles, is_download=True)
@@ -89,18 +90,29 @@ class ModelStep:
         parent = self._parent.get(name, values)
         is_trained = name in self._parent
         spacings = self._compute_spacings(name, grid) if is_trained else np.zeros(len(blocks))
-        _quantize_values(values, parent, spacings, grid.extrapolation, grid.variant, blocks)
+        options = grid.extrapolation, grid.variant, self._keeps_zeros
+        _quantize_values(values, parent, spacings, *options, blocks)
         return blocks
 
     def _compute_spacings(self, name: str, grid: Grid) -> Deviations:
         return grid.spacing * self._deviations[name]
 
 
+class InitialModelStep(ModelStep):
+    """The coarse copies of a version 0 in format 6, which a rolling upgrade must still serve."""
+
+    def _measure_deviations(self, name: str) -> Deviations:
+        tensor, values = self._model[name], self._model[name].ravel()
+        is_vector = tensor.size <= max(tensor.shape, default=1)
+        zeros = np.frombuffer(bytes(4 * values.size), np.float32)
+        return _measure_steps(values, values if is_vector else zeros) / 4
+
+
 def compile_copy_kernels() -> None:
     # It is read-only like a model's tensors, so the kernels need one signature.
     values = np.frombuffer(bytes(4), np.float32)
     blocks = np.zeros(get_blocks_shape(1, "int8"), np.uint8)
-    _quantize_values(values, values, _measure_steps(values, values), 0.0, NO_VARIANT, blocks)
+    _quantize_values(values, values, _measure_steps(values, values), 0.0, NO_VARIANT, True, blocks)
 
 
 def _round_values(values: NDArray[np.float32], max_spacing: float) -> NDArray[np.float32]:
@@ -138,6 +150,7 @@ def _quantize_values(
     spacings: NDArray[np.float64],
     extrapolation: float,
     variant: int,
+    keeps_zeros: bool,
     blocks: Blocks,
 ) -> None:
     """Round each block to multiples of its spacing, which grows if int8 cannot hold the block."""
@@ -152,7 +165,7 @@ def _quantize_values(
         largest, has_zero = 0.0, False
         for index in range(block_values.size):
             largest = max(largest, abs(targets[index]))
-            has_zero |= targets[index] == 0
+            has_zero |= keeps_zeros and targets[index] == 0
         if largest == 0:
             continue
         scale, stride, phase = 127 * spacings[block], 1, 0

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from rookfl.aggregator.downloads.difference_encoder import encode_difference, has_same_layout
-from rookfl.copies import ModelStep
+from rookfl.copies import InitialModelStep, ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member, ReadyReport
 from rookfl.core.records.budgets import RoundBudget
@@ -151,3 +151,17 @@ def test_pruned_values_stay_zero_in_every_variant(lookahead):
     for content in encode_variants(ModelStep(JobConfig(), model, parent, lookahead), 3.0):
         assert not decode_quantized(content)["w"][~mask].any()
         assert apply_difference(encode_difference(content), None, len(content)) == content
+
+
+def test_job_of_format_6_keeps_its_copies():
+    """The digest is that of commit deead80c, whose aggregators offer them in a rolling upgrade."""
+    indices, config = np.arange(4096), JobConfig(format_version=6)
+    values = np.float32(indices * 7919 % 1009 / 1009 - 0.5) * (indices % 5 > 0)
+    parent, model = (
+        encode_tensors({"w": x.reshape(64, 64), "bias": x[:2048]}) for x in (values, 1.25 * values)
+    )
+    steps = InitialModelStep(config, parent, parent), ModelStep(config, model, parent)
+    files = [
+        x for step in steps for x in (*encode_variants(step, 3.0), step.encode_copy(FAR_PREVIEW))
+    ]
+    assert compute_digest(b"".join(files))[:16] == "f6d2778762be84a0"

@@ -16,7 +16,7 @@ from rookfl.aggregator.caches import CopySettings, JobCaches, get_copy_settings
 from rookfl.aggregator.downloads.difference_encoder import encode_difference, has_same_layout
 from rookfl.aggregator.downloads.lru_files import LruFiles
 from rookfl.aggregator.downloads.nearby_peers import NearbyPeers
-from rookfl.copies import ModelStep
+from rookfl.copies import InitialModelStep, ModelStep
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.downloads import FAR_PREVIEW, NEAR_PREVIEW, VARIANT_COUNT, Grid
 from rookfl.core.rounds.jobs import Job
@@ -188,7 +188,8 @@ class FileDeriver:
         content = await self._caches.load_model(job_id, record)
         parent_content = await self._caches.load_model(job_id, parent)
         arguments = settings.config, content, parent_content, record.copy_lookahead or 0
-        return await asyncio.to_thread(ModelStep, *arguments)
+        step_type = InitialModelStep if parent == record else ModelStep
+        return await asyncio.to_thread(step_type, *arguments)
 
     async def _derive_copy(self, copy: Copy) -> DerivedBytes | None:
         job_id, record, parent, kind, settings = copy

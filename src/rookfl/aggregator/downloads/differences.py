@@ -194,6 +194,9 @@ class DifferenceService:
 def _select_copy(job: Job, record: VersionRecord, kind: str) -> Copy:
     """A version without a step has only its plain copy, and spacing 0 has no variants."""
     parent = find_parent(job.recent_versions, record)
+    if record.version == 0 and record.copy_spacing and not job.is_upgraded:
+        # Aggregators of format 6 offer coarse copies of it.
+        parent = record
     if parent is None or kind == PLAIN or (kind in VARIANTS and not record.copy_spacing):
         parent, kind = None, PLAIN
     return Copy(job.job_id, record, parent, kind, get_copy_settings(job.config))

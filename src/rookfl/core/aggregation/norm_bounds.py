@@ -11,13 +11,14 @@ from collections.abc import Collection, Iterable
 
 from msgspec import UNSET, UnsetType
 
-from rookfl.core.aggregation.clipping import compute_max_ordinary_norm
-from rookfl.core.aggregation.outliers import compute_norm_limit
+from rookfl.core.aggregation.clipping import compute_max_ordinary_norm, compute_quantiles
 from rookfl.core.records.manifest import LearningState, NormBounds, UpdateEntry
 from rookfl.core.records.outliers import OutlierLimits
 
-# A job's norm limit stays above the limit that its first round gives with this least ratio.
+# A job's norm limit stays above this multiple of its first round's third quartile.
 _INITIAL_NORM_RATIO = 16.0
+# That quartile counts as at most this multiple of the first one.
+_MAX_INITIAL_SPREAD = 3.0
 # Per round. A small minority is absent from some rounds.
 _MARGIN_DECAY = 0.9
 # Of the clip norm over the largest ordinary norm. The sum loses at most 10 bits of precision.
@@ -36,7 +37,7 @@ def advance_norm_bounds(
     norms = [entry.norm for entry in references if entry.norm]
     if not (norms or state.norm_bounds):
         return UNSET
-    bounds = state.norm_bounds or NormBounds(compute_norm_limit(norms, _INITIAL_NORM_RATIO))
+    bounds = state.norm_bounds or NormBounds(_compute_min_norm_limit(norms))
     # Beside a broken build, `references` can omit an honest minority.
     decay = 1.0 if exceeded_limit else _MARGIN_DECAY
     max_norm = _BROKEN_BUILD_FRACTION * (exceeded_limit or math.inf)
@@ -47,6 +48,12 @@ def advance_norm_bounds(
         _compute_margin(norms, state.clip_norm, decay * bounds.clip_margin, max_norm),
         _compute_margin(control_norms, control_norm, decay * bounds.control_margin, math.inf),
     )
+
+
+def _compute_min_norm_limit(norms: Iterable[float]) -> float:
+    """A fault in up to three quarters of the first round's updates must not set it for good."""
+    low_norm, high_norm = compute_quantiles(norms, 0.25, 0.75)
+    return _INITIAL_NORM_RATIO * min(high_norm, _MAX_INITIAL_SPREAD * low_norm)
 
 
 def rescale_norm_bounds(

@@ -185,7 +185,7 @@ def compute_outlier_limits(
     )
 
 
-def compute_norm_limit(norms: Collection[float], min_ratio: float = _MIN_NORM_RATIO) -> float:
+def compute_norm_limit(norms: Collection[float], min_ratio: float) -> float:
     """`norms` are positive."""
     low_norm, high_norm = compute_quantiles(norms, 0.25, 0.75)
     spread = high_norm / low_norm

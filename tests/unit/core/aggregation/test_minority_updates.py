@@ -81,10 +81,11 @@ def test_without_the_outlier_rule_a_minority_of_any_size_counts_from_the_start(s
 
 
 @mark_known_bug("tiny-minority-of-trained-model-is-rejected")
-def test_minority_that_exceeds_the_first_norm_limit_is_counted():
-    job, deltas = Job(cohort_size=190), 5 * HONEST_DELTAS
-    # Its pull balances that of the others, as at a trained model's optimum.
-    deltas[0] = -np.sum(deltas[1:], axis=0)
+@pytest.mark.parametrize("minority_count", [1, 38], ids=["at_the_optimum", "new_class"])
+def test_minority_that_exceeds_the_first_norm_limit_is_counted(minority_count):
+    job, deltas = Job(cohort_size=190), [delta / 100 for delta in 5 * HONEST_DELTAS]
+    # One such delta balances the others, as at a trained model's optimum.
+    deltas[:minority_count] = minority_count * [-np.sum(deltas[1:], axis=0)]
     job.run_attempt(deltas)
     causes = job.run_attempt(deltas)
     with expect_bug():
@@ -205,3 +206,10 @@ def test_higher_rate_raises_the_minimum_of_the_norm_limit():
     assert not job.run_attempt(deltas)
     job.config = structs.replace(job.config, training={"learning_rate": 10.0})
     assert [job.run_attempt([10 * delta for delta in deltas]) for _ in range(2)] == [{}, {}]
+
+
+def test_fault_in_the_first_round_does_not_set_the_minimum_of_the_norm_limit():
+    job, deltas = Job(), [delta / 100 for delta in HONEST_DELTAS]
+    job.run_attempt(deltas[:20] + HONEST_DELTAS[20:])
+    job.run_attempt(deltas)
+    assert job.run_attempt([*deltas, HONEST_DELTAS[0]]) == {"norm": 1}
