@@ -59,8 +59,19 @@ numbers. A restore moves all three numbers, and a salvage can join records of di
 | The source has every saved item | Safe. But one `job unpin` between a restore and the next backup would end the backups to that directory for good. |
 | That, or the source provably descends from the saved record | Chosen. The live job with the same salt descends from it, and so does a restored job whose `source_digest` is that of the saved items. |
 
-Items have no numbers, signatures or routes, which restores and upgrades change. The digest is not that of the file, which a periodic backup rewrites between the runbook's copy and the restore.
+Items have no numbers or signatures, which restores change. Identifying a release by its files alone was a wrong guess: it [lost a repeated release](bugs/older-copy-erases-repeated-release.md), a route and a rollout.
+Its rank and route survive a restore, so they are part of its identity. The digest is not that of the file, which a periodic backup rewrites between the runbook's copy and the restore.
 A withdrawn release is no item, because the runbook itself withdraws every release before a restore.
+
+A restored job also descends from the saved record if its source was [a later snapshot under the same salt](bugs/salvaged-job-stops-periodic-backup.md).
+
+Descent proves only that commands have removed what is absent, and [a restore that lacks a blob](bugs/expire-deletes-artifact-omitted-by-restore.md) is no such command.
+
+| Option | Result |
+|---|---|
+| An incomplete restore records no source | Not built. Its withdrawn release would still stand for the saved one, and the damaged directory itself would refuse the job for a pin that it cannot restore. |
+| Refuse wherever any omitted blob is intact | Not built. The damaged directory has intact sums too, and a private job's sums would never expire in an abandoned directory. |
+| The job lists its omissions | Chosen. A directory that has an omitted release or pin intact refuses the job. `expire` keeps omitted models, and omitted sums until their own time. |
 
 ## A released model that its job has pruned
 

@@ -101,7 +101,7 @@ async def archive_entries(
     ] = None,
 ) -> None:
     """Copy the audit log to a directory, then delete the copied entries from the cluster."""
-    from rookfl.cluster.audit import check_saved_entries, save_audit_log
+    from rookfl.cluster.audit import save_audit_log
     from rookfl.cluster.backup.directories import open_directory
 
     destination = open_directory(directory)
@@ -110,6 +110,5 @@ async def archive_entries(
     if before > log.last_sequence + 1:
         raise CommandError(f"--before is {before}, but the last entry is {log.last_sequence}")
     log_directory = destination.format_path(f"audit/{log.log_id}")
-    check_saved_entries(destination, log.log_id, await client.list_audit_entries(count=None))
     await client.prune_audit_log(log.log_id, before)
     typer.echo(f"The entries before {before} are archived in {log_directory}")

@@ -108,11 +108,14 @@ async def _verify_versions(
 
     report = VerificationReport(job_id)
     blob_cache: dict[str, bytes] = {}
+    unreported_version = 0
     for version in versions:
+        # The first version also answers for the blobs of its parent.
+        read_versions, unreported_version = range(unreported_version, version + 1), version + 1
         try:
             result = await client.verify_version(job_id, version, blob_cache, archive)
-            if archive and archive.has_damaged_blob(job_id, version):
-                raise VerificationError("the archive's copy of one of its blobs is damaged")
+            if archive and archive.has_damaged_blob(job_id, read_versions):
+                raise VerificationError("the archive's copy of one of its inputs is damaged")
         except RetryableError:
             # An unreachable or unavailable cluster says nothing about the version.
             raise

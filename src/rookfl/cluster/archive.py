@@ -37,10 +37,10 @@ class DirectoryArchive:
     def read_blob(self, job_id: str, version: int, digest: str) -> bytes | None:
         return self._directory.read_blob(BlobId(job_id, version, digest))
 
-    def has_damaged_blob(self, job_id: str, version: int) -> bool:
-        """Return whether `read_blob` has returned None for a file of `version` that exists."""
+    def has_damaged_blob(self, job_id: str, versions: range) -> bool:
+        """Return whether `read_blob` has returned None for a file of `versions` that exists."""
         blob_ids = self._directory.damaged_blobs
-        return any((item.job_id, item.version) == (job_id, version) for item in blob_ids)
+        return any(item.job_id == job_id and item.version in versions for item in blob_ids)
 
     def write_blob(self, job_id: str, version: int, digest: str, content: bytes) -> None:
         self._directory.write_blob(BlobId(job_id, version, digest), content)

@@ -123,7 +123,16 @@ async def salvage_jobs(
                         evaluations += found
                     except damage_errors as error:
                         errors.append(f"job {job.job_id!r} lacks evaluation {number}: {error}")
-                backup_files.append(await write_backup(backup, read_blob, directory, evaluations))
+                is_snapshot = (
+                    store is not database
+                    and not (database.is_damaged or job.job_id in damages)
+                    and len(evaluations) == len(get_retained_ids(job))
+                )
+                backup_files.append(
+                    await write_backup(
+                        backup, read_blob, directory, evaluations, is_snapshot=is_snapshot
+                    )
+                )
             except (ClusterError, ProtocolError, OSError, ValueError) as error:
                 reasons[job.job_id] = str(error)
         errors += [damage for job_id, damage in damages.items() if job_id not in reasons]

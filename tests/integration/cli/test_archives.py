@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -55,6 +56,17 @@ async def test_damaged_blob_in_the_archive_is_not_taken_for_a_pruned_one(create_
     assert "Version 1: FAILED: the archive's copy" in output and "1 failed" in output
 
 
+async def test_damaged_parent_in_the_archive_fails_the_first_version(create_job, tmp_path):
+    job = await create_job(1, 1)
+    parent = (await publish_versions(job, 6))[1]
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await job.operator.prune_job(job.job_id, 3)
+    (tmp_path / "blobs" / job.job_id / "1" / parent.model_digest).write_bytes(b"damaged")
+
+    arguments = job.job_id, "--version=2", f"--archive={tmp_path}"
+    assert "Version 2: FAILED" in await run_command(job, "verify", *arguments, expected_code=1)
+
+
 async def test_unavailable_cluster_fails_no_version():
     client = Mock(verify_version=AsyncMock(side_effect=UnavailableError("no majority")))
     with pytest.raises(UnavailableError):
@@ -81,6 +93,43 @@ async def test_audit_entries_stay_if_their_saved_copy_differs(create_cluster, tr
     path.rename(tmp_path / "damaged")
     await run_command(job, "audit", "archive", tmp_path)
     assert path.read_text() == content
+
+
+async def test_damaged_audit_file_is_repaired_or_named(create_cluster, transport, tmp_path):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1, max_version=5432100))
+    await run_command(job, "backup", "create", tmp_path)
+    [path] = tmp_path.glob("audit/*/*.jsonl")
+    content = path.read_bytes()
+    changed = content.replace(b"5432100", b"4432100")
+    for damaged in (changed, b"\xff" + content[1:], b""):
+        path.write_bytes(damaged)
+        await run_command(job, "backup", "create", tmp_path)
+        assert path.read_bytes() == content
+    assert changed in map(Path.read_bytes, path.parent.glob("*.damaged"))
+
+    await run_command(job, "audit", "archive", tmp_path)
+    path.write_bytes(changed)
+    await job.operator.pause_job(job.job_id)
+    assert path.name in await run_command(job, "backup", "create", tmp_path, expected_code=1)
+    assert any("pause" in item.read_text() for item in path.parent.glob("*.jsonl"))
+
+
+async def test_damaged_last_copies_are_named(create_cluster, transport, tmp_path):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    records = await publish_versions(job, 6)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await run_command(job, "job", "archive", job.job_id, tmp_path, "--before=2")
+    await job.operator.prune_job(job.job_id, 3)
+    for digest in (records[2].model_digest, records[1].manifest_digest):
+        [path] = tmp_path.glob(f"blobs/*/*/{digest}*")
+        path.write_bytes(b"damaged")
+        assert digest in await run_command(job, "backup", "create", tmp_path, expected_code=1)
+
+    await delete_job(job)
+    output = await run_command(job, "backup", "restore", tmp_path, job.job_id, expected_code=1)
+    assert "is restored" in output and "the manifest of version 1" in output
 
 
 async def test_trainer_checks_the_chain_of_a_private_job(create_job, tmp_path):

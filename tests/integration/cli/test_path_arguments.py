@@ -32,10 +32,11 @@ async def test_url_is_refused_before_anything_is_written(arguments, tmp_path, mo
     [
         *("", " ", "user@host:/srv/b", "host:b", "10.0.0.12:80/b", "host:9000/b", "[::1]:/b"),
         *("arn:aws:s3:::b", "s3:b/x", " s3://b/x", "S3://b/x", "//host/share", r"\\host\share"),
+        *("user@nas01:22/srv/b", "user@nas01:22", "nas-01:22/srv/b", "~/b", "~user/b"),
     ],
 )
 def test_remote_or_empty_address_is_no_backup_directory(address):
-    with pytest.raises(ClusterError, match=r"expected a .*path or s3://BUCKET/PREFIX"):
+    with pytest.raises(ClusterError, match=r"expected an? .*path or s3://BUCKET/PREFIX"):
         DirectoryArchive(address)
 
 

@@ -142,7 +142,16 @@ def check_local_address(address: str) -> None:
     """
     if not address.strip():
         raise ClusterError(f"the directory is {address!r}; expected a path or s3://BUCKET/PREFIX")
-    if ":" in _TIME_OF_DAY.sub("", address.split("/")[0]) or address.startswith(("//", "\\\\")):
+    if address.startswith("~"):
+        raise ClusterError(
+            f"{address!r} starts with a '~' that no shell has expanded; expected an absolute or "
+            "relative path or s3://BUCKET/PREFIX"
+        )
+    first_segment, _, remainder = address.partition("/")
+    # Before a path or after a user, a time of day can be the end of a host's name and its port.
+    if not (remainder or "@" in first_segment):
+        first_segment = _TIME_OF_DAY.sub("", first_segment)
+    if ":" in first_segment or address.startswith(("//", "\\\\")):
         raise ClusterError(
             f"{address!r} is a URL; expected a local path or s3://BUCKET/PREFIX. Mount the "
             "storage, or give the absolute path of a local directory with this name"

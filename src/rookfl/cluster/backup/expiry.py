@@ -20,7 +20,7 @@ from rookfl.cluster.backup.files import (
     read_backup,
     write_backup_file,
 )
-from rookfl.cluster.backup.missing_blobs import find_record
+from rookfl.cluster.backup.missing_blobs import find_record, list_omitted_digests
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import ARTIFACT_VERSION, list_pinned_models
@@ -73,10 +73,10 @@ def expire_blobs(
             raise ClusterError(f"--before is {before_version}, {gap}")
         expired_blobs: list[BlobId] = []
         for record in versions:
-            # This directory may have an intact copy of a model that the restore's source lacked.
-            is_model_kept = keep_models or record.version in (job.omitted_versions or ())
-            digests = record.permanent_digests if is_model_kept else [record.manifest_digest]
-            expired_digests = set(record.digests) - {*digests, *job.get_retained_digests(record)}
+            # This directory may have an intact copy of what a restore's source lacked.
+            digests = {*job.get_retained_digests(record), *list_omitted_digests(job, record)}
+            digests.update(record.permanent_digests if keep_models else [record.manifest_digest])
+            expired_digests = set(record.digests) - digests
             expired_blobs += (BlobId(job_id, record.version, item) for item in expired_digests)
         files = directory.list_files(f"blobs/{job_id}")
         saved_blobs = set(filter(None, map(parse_blob_name, files)))
@@ -99,10 +99,21 @@ def expire_blobs(
             for item in (*expired_blobs, *artifacts)
             if before_version is None or item.version < before_version
         }
-        if not keep_models:
-            deleted_blobs -= _list_released_models(directory)
+        released_models, errors = ({}, []) if keep_models else _find_releases(directory, job_id)
+        deleted_blobs -= released_models.keys()
+        deleted_blobs -= {
+            BlobId(item.job_id, item.version, item.digest)
+            for item in list_pinned_models(job.releases)
+        }
+        if errors:
+            deleted_blobs -= {BlobId(job_id, item.version, item.model_digest) for item in versions}
         names = [name for name in files if parse_blob_name(name) in deleted_blobs]
         directory.delete_files(names)
+    if errors:
+        raise ClusterError(
+            f"the pruned models of job {job_id!r} stay, because another job may have released "
+            f"them, and the rest is deleted: {'; '.join(errors)}"
+        )
     return sum(files[name].size for name in names)
 
 
@@ -113,6 +124,16 @@ def delete_backup(directory: DirectoryAddress, job_id: str) -> int:
         versions = read_backup(directory, job_id).backup.versions
         # One listing decides, so a manifest that an archive adds meanwhile stays.
         files = {name: parse_blob_name(name) for name in directory.list_files(f"blobs/{job_id}")}
+        released_models, errors = _find_releases(directory, job_id)
+        errors += [
+            f"job {other_id!r} has released version {blob_id.version}; withdraw that release and "
+            f"back up again, or move {directory.format_path(format_backup_name(other_id))} to "
+            "another directory"
+            for blob_id, other_id in released_models.items()
+            if blob_id in files.values()
+        ]
+        if errors:
+            raise ClusterError(f"the backup of job {job_id!r} may be needed: {'; '.join(errors)}")
         kept_blobs = _list_archived_manifests(directory, job_id, files, versions)
         directory.delete_files([name for name, item in files.items() if item not in kept_blobs])
         directory.delete_empty_directories(f"blobs/{job_id}")
@@ -120,13 +141,19 @@ def delete_backup(directory: DirectoryAddress, job_id: str) -> int:
     return len(kept_blobs.intersection(files.values()))
 
 
-def _list_released_models(directory: BackupDirectory) -> set[BlobId]:
-    """A saved job that the cluster lacks may await its restore, and no longer pins its models."""
-    return {
-        BlobId(model.job_id, model.version, model.digest)
-        for job_id in list_saved_jobs(directory)
-        for model in list_pinned_models(read_backup(directory, job_id).job.releases)
-    }
+def _find_releases(directory: BackupDirectory, job_id: str) -> tuple[dict[BlobId, str], list[str]]:
+    """Return another saved job that has released each model, and the unreadable jobs' errors.
+
+    A saved job that the cluster lacks may await its restore, and no longer pins its models.
+    """
+    releasing_ids, errors = dict[BlobId, str](), []
+    for other_id in sorted(list_saved_jobs(directory).keys() - {job_id}):
+        try:
+            for model in list_pinned_models(read_backup(directory, other_id).job.releases):
+                releasing_ids[BlobId(model.job_id, model.version, model.digest)] = other_id
+        except (ClusterError, OSError) as error:
+            errors.append(str(error))
+    return releasing_ids, errors
 
 
 def _list_archived_manifests(

@@ -15,6 +15,8 @@ from rookfl.storage.state.records import decode_job
 from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest
 
+_REMEDY = "use another copy, or move it to another directory and back up the job again"
+
 
 class BackupFile(Struct, frozen=True):
     # From 2 on, manifests are compressed.
@@ -23,6 +25,10 @@ class BackupFile(Struct, frozen=True):
     # The blobs that the source should have had, and lacked.
     missing_blobs: list[BlobId]
     evaluations: list[FleetEvaluation] = []
+    # The record and the evaluations are those of one moment, unlike those of a damaged disk.
+    is_snapshot: bool = False
+    # The manifests and models that the source no longer retains, and that are damaged here.
+    damaged_blobs: list[BlobId] = []
     # Of the other fields. Releases up to 0.5.0 wrote none.
     checksum: str | None = None
 
@@ -43,12 +49,13 @@ def read_backup(directory: DirectoryAddress, job_id: str) -> BackupFile:
         backup_file = msgspec.json.decode(content, type=BackupFile)
         if backup_file.checksum is not None and backup_file.checksum != _compute_checksum(content):
             raise ClusterError(
-                f'{path} is damaged; use another copy, or remove its "checksum" key to accept it'
+                f'{path} is damaged; remove its "checksum" key to accept it, or {_REMEDY}'
             )
         if backup_file.job.job_id != job_id:
             raise ValueError(f"it holds job {backup_file.job.job_id!r}")
     except ValueError as error:
-        raise ClusterError(f"{path} is not a backup of job {job_id!r}: {error}") from error
+        message = f"{path} is not a backup of job {job_id!r}: {error}; {_REMEDY}"
+        raise ClusterError(message) from error
     return backup_file
 
 

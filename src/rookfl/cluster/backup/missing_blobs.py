@@ -1,10 +1,12 @@
 """What a saved or restored job still retains when some of its blobs are absent."""
 
+import asyncio
 import bisect
 from collections.abc import Collection, Sequence
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
+from rookfl.cluster.backup.directories import BackupDirectory
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
@@ -14,6 +16,7 @@ from rookfl.core.settings.retention import prune_models
 MAX_RESTORED_KEPT_COUNT = 1024
 
 _MAX_DESCRIBED_COUNT = 20
+_CONCURRENT_READ_COUNT = 8
 
 
 def find_record(versions: Sequence[VersionRecord], version: int) -> VersionRecord | None:
@@ -77,6 +80,60 @@ def exclude_pruned_blobs(
     ]
     job = structs.replace(job, first_manifest_version=max([job.first_manifest_version, *ends]))
     return exclude_blobs(job, versions, blob_ids)
+
+
+def record_omissions(
+    job: Job, versions: Sequence[VersionRecord], blob_ids: Collection[BlobId]
+) -> Job:
+    """Return `job` with the versions of `blob_ids`, which its restore omits and none has pruned."""
+    model_versions, sum_versions = {*(job.omitted_versions or ())}, {*(job.omitted_sum_range or ())}
+    for blob_id in blob_ids:
+        record = get_record(versions, blob_id.version)
+        if blob_id.digest == record.model_digest:
+            model_versions.add(blob_id.version)
+        elif blob_id.digest in (record.sum_digest, record.optimizer_digest, record.privacy_digest):
+            sum_versions.add(blob_id.version)
+    return structs.replace(
+        job,
+        omitted_versions=tuple(sorted(model_versions)[-MAX_RESTORED_KEPT_COUNT:]) or UNSET,
+        omitted_sum_range=(min(sum_versions), max(sum_versions)) if sum_versions else UNSET,
+    )
+
+
+def list_omitted_digests(job: Job, record: VersionRecord) -> list[str]:
+    """Return the blobs of `record` that `job` would retain, had its restores lacked nothing."""
+    digests = [record.model_digest] if record.version in (job.omitted_versions or ()) else []
+    first, last = job.omitted_sum_range or (0, -1)
+    # An erasure after the restore includes the restore's own version, which follows `last`.
+    if first <= record.version <= last and job.last_erased_version <= last:
+        age = job.latest_index - job.numbering.get_index(record.version)
+        if age <= job.config.verifiable_version_count:
+            digests += (item for item in record.digests if item not in record.permanent_digests)
+    return digests
+
+
+def list_unretained_blobs(job: Job, versions: Sequence[VersionRecord]) -> list[BlobId]:
+    """Return the archived manifests and pruned models, of which a backup may be the last copy."""
+    return [
+        BlobId(job.job_id, record.version, digest)
+        for record in versions
+        for digest in record.permanent_digests
+        if digest not in job.get_retained_digests(record)
+    ]
+
+
+async def find_damaged_blobs(
+    directory: BackupDirectory, blob_ids: Sequence[BlobId]
+) -> list[BlobId]:
+    """Return those of `blob_ids`, all of one job, that have a file without their content."""
+    if not blob_ids:
+        return []
+    stored_blobs = await asyncio.to_thread(directory.list_blobs, blob_ids[0].job_id)
+    blob_ids = [item for item in blob_ids if item in stored_blobs]
+    for start in range(0, len(blob_ids), _CONCURRENT_READ_COUNT):
+        batch = blob_ids[start : start + _CONCURRENT_READ_COUNT]
+        await asyncio.gather(*(asyncio.to_thread(directory.read_blob, item) for item in batch))
+    return [item for item in blob_ids if item in directory.damaged_blobs]
 
 
 def describe_blobs(versions: Sequence[VersionRecord], blob_ids: Sequence[BlobId]) -> str:

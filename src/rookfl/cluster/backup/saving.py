@@ -20,7 +20,9 @@ from rookfl.cluster.backup.files import (
 )
 from rookfl.cluster.backup.missing_blobs import (
     exclude_pruned_blobs,
+    find_damaged_blobs,
     get_record,
+    list_unretained_blobs,
     retain_last_version,
 )
 from rookfl.cluster.backup.replacement import find_lost_item
@@ -83,7 +85,7 @@ async def _back_up_locked_job(
         before_id = page[-1].evaluation_id
     if job.evaluation_count:
         await check_identity()
-    return await _write_locked_backup(backup, fetch_blob, directory, evaluations[::-1], True)
+    return await _write_locked_backup(backup, fetch_blob, directory, evaluations[::-1], True, True)
 
 
 async def write_backup(
@@ -93,6 +95,7 @@ async def write_backup(
     evaluations: Sequence[FleetEvaluation] = (),
     *,
     is_live: bool = False,
+    is_snapshot: bool = False,
 ) -> BackupFile:
     """Add what `directory` lacks, and delete nothing. An interruption leaves it restorable.
 
@@ -100,7 +103,9 @@ async def write_backup(
     """
     directory = open_directory(directory)
     with directory.hold_lock():
-        return await _write_locked_backup(backup, fetch_blob, directory, evaluations, is_live)
+        return await _write_locked_backup(
+            backup, fetch_blob, directory, evaluations, is_live, is_snapshot
+        )
 
 
 async def _write_locked_backup(
@@ -109,6 +114,7 @@ async def _write_locked_backup(
     directory: BackupDirectory,
     evaluations: Sequence[FleetEvaluation],
     is_live: bool,
+    is_snapshot: bool,
 ) -> BackupFile:
     job = decode_job(backup.job_record)
     numbers = [record.version for record in backup.versions]
@@ -128,7 +134,7 @@ async def _write_locked_backup(
             )
 
     check_history(backup.versions)
-    if saved and (lost_item := find_lost_item(saved, job, evaluations, is_live)):
+    if saved and (lost_item := find_lost_item(saved, directory, job, evaluations, is_live)):
         raise ClusterError(
             f"{path} holds {lost_item}, which the source's record of job {job.job_id!r} lacks; "
             "use another directory"
@@ -159,7 +165,9 @@ async def _write_locked_backup(
     job = _exclude_unneeded_blobs(job, versions, pruned_blobs)
     missing_blobs = [blob_id for blob_id in absent_blobs if blob_id not in pruned_blobs]
     backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
-    return write_backup_file(directory, BackupFile(2, backup, missing_blobs, list(evaluations)))
+    backup_file = BackupFile(2, backup, missing_blobs, list(evaluations), is_snapshot)
+    damaged_blobs = await find_damaged_blobs(directory, list_unretained_blobs(job, versions))
+    return write_backup_file(directory, structs.replace(backup_file, damaged_blobs=damaged_blobs))
 
 
 def _exclude_unneeded_blobs(job: Job, versions: list[VersionRecord], blob_ids: set[BlobId]) -> Job:

@@ -99,8 +99,13 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     lineage_digest: str | UnsetType = UNSET
     # In a restored job: identifies the releases, pins and evaluations of the backup's record.
     source_digest: str | UnsetType = UNSET
-    # In a restored job: the versions whose models are absent because of damage, and not pruned.
+    # The salt digest, last round ID and latest version of that record, if it was a snapshot.
+    source_position: tuple[str, int, int] | UnsetType = UNSET
+    # In a restored job: what is absent because a restore lacked a blob, and not by a command.
+    # The versions of models, the first and last version of sums and states, the ranks of releases.
     omitted_versions: tuple[int, ...] | UnsetType = UNSET
+    omitted_sum_range: tuple[int, int] | UnsetType = UNSET
+    omitted_ranks: tuple[int, ...] | UnsetType = UNSET
     # Those of the most recent operator commands, oldest first. `format_command_key` has more.
     idempotency_keys: tuple[str, ...] = ()
     blocked_reason: str | None = None

@@ -21,6 +21,8 @@ from rookfl.cluster.salvage import salvage_jobs
 from rookfl.core.records.identifiers import BlobId
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.objects import ObjectStore
+from rookfl.system.errors import ClusterError
+from rookfl.tensors import compute_digest
 from testkit.jobs import Device, Job, create_config
 from testkit.operations import delete_job
 
@@ -37,7 +39,10 @@ STEP_WEIGHTS = {
     "expire_backup": 3,
     "delete_backup": 1,
     "restore_backup": 3,
+    "change_rollout": 1,
 }
+# Each loss needs a change between a copy and the next backup, which independent steps rarely give.
+DIVERGENCES = "repeat_release", "complete_rollout", "damage_artifact", "damage_pinned_model"
 
 
 @dataclass
@@ -45,14 +50,16 @@ class JobContents:
     """What the operator API shows of a job."""
 
     blobs: set
-    # Pinned versions, and the model and the artifacts of each release that is not withdrawn.
-    items: set
+    # Pinned versions, releases that are not withdrawn, and their completions, with their blobs.
+    items: dict
     # The items that an operator has removed from this job, or from one that it was restored from.
     removed_items: set
     versions: list
     last_release: int
     # The models that the releases need, of either job.
     released_blobs: set
+    # The manifests and models, archived and pruned ones included.
+    permanent_blobs: set
 
 
 @dataclass
@@ -69,9 +76,14 @@ class Destination:
 
 
 def list_items(status):
-    releases = (item for item in status.releases if item.model and not item.is_withdrawn)
-    files = {(item.model, *(item.artifacts or {}).values()) for item in releases}
-    return files | set(status.pinned_versions)
+    """Return the blobs of each release and completed rollout, and none for each pin."""
+    items = {version: set() for version in status.pinned_versions}
+    for release in status.releases:
+        if release.model and not release.is_withdrawn:
+            files = release.list_files(status.job_id)
+            for state in ["created", "complete"][: 1 + (release.percentage == 100)]:
+                items[release.rank, state] = {BlobId(f.job_id, f.version, f.digest) for f in files}
+    return items
 
 
 def write_raw_file(address, name, content):
@@ -96,16 +108,19 @@ class BackupMachine:
         self.outcomes = Counter()
         self.value_counter = itertools.count(1)
 
-    async def run_steps(self, step_count):
+    async def run_steps(self, step_count, divergences):
         for job in (self.main, self.trial):
             await job.create(create_config(1, 1, verifiable_version_count=3))
             for _ in range(4):
                 await self.publish_version(job)
-        for name in self.random.choices(list(STEP_WEIGHTS), STEP_WEIGHTS.values(), k=step_count):
-            await self.run_step(name)
+        names = self.random.choices(list(STEP_WEIGHTS), STEP_WEIGHTS.values(), k=step_count)
+        steps = [(name,) for name in names] + [("restore_copy", name) for name in divergences]
+        self.random.shuffle(steps)
+        for step in steps:
+            await self.run_step(*step)
 
-    async def run_step(self, name):
-        outcome = await getattr(self, name)()
+    async def run_step(self, name, *arguments):
+        outcome = await getattr(self, name)(*arguments)
         print(name, outcome)
         self.outcomes[name, outcome] += 1
         for destination in self.destinations:
@@ -113,7 +128,7 @@ class BackupMachine:
             assert destination.list_promised_blobs() <= set(map(parse_blob_name, stored))
             if saved := destination.saved.get(self.main.job_id):
                 job = read_backup(destination.address, self.main.job_id).job
-                assert list_items(job) == saved.items
+                assert list_items(job).keys() == saved.items.keys()
 
     async def read_contents(self, job):
         operator, job_id = self.operator, job.job_id
@@ -123,17 +138,25 @@ class BackupMachine:
         candidates = {BlobId(job_id, item.version, d) for item in records for d in item.digests}
         for release in releases:
             candidates |= {BlobId(job_id, 0, f.digest) for f in (release.artifacts or {}).values()}
-        for blob_id in candidates:
+
+        async def add_blob(blob_id):
             with contextlib.suppress(RefusalError):
                 await operator.get_blob(job_id, blob_id.version, blob_id.digest)
                 blobs.add(blob_id)
+
+        await asyncio.gather(*map(add_blob, candidates))
+        items = list_items(status)
+        for record in records:
+            if record.version in items:
+                items[record.version] = {BlobId(job_id, record.version, record.model_digest)}
         return JobContents(
             blobs,
-            list_items(status),
+            items,
             set(self.removed_items),
             [record.version for record in records],
             status.releases[-1].number if status.releases else 0,
             {BlobId(r.model.job_id, r.model.version, r.model.digest) for r in releases},
+            {BlobId(job_id, item.version, d) for item in records for d in item.permanent_digests},
         )
 
     def choose_job(self):
@@ -154,7 +177,8 @@ class BackupMachine:
             await command
         except RefusalError:
             return "refused"
-        self.removed_items |= items - list_items(await self.operator.get_job(self.main.job_id))
+        removed = items.keys() - list_items(await self.operator.get_job(self.main.job_id)).keys()
+        self.removed_items |= removed | {(x[0], "complete") for x in removed if type(x) is tuple}
         return "done"
 
     async def publish_version(self, job=None):
@@ -172,8 +196,14 @@ class BackupMachine:
             source_job_id=source.job_id,
             skip_gate=True,
             artifacts=self.random.choice([None, {"words": content}]),
+            percentage=self.random.choice([10, 100, 100]),
         )
         return await self.run_command(command)
+
+    async def change_rollout(self):
+        releases = (await self.operator.get_job(self.main.job_id)).releases
+        number = releases[-1].number if releases else 1
+        return await self.run_command(self.operator.extend_rollout(self.main.job_id, number, 100))
 
     async def withdraw_release(self):
         releases = (await self.operator.get_job(self.main.job_id)).releases
@@ -211,6 +241,7 @@ class BackupMachine:
         deleted_blobs = before.blobs - (await self.read_contents(self.main)).blobs
         assert all(map(open_directory(destination.address).read_blob, deleted_blobs))
         destination.archived_blobs |= deleted_blobs
+        destination.damaged_blobs -= deleted_blobs
         return outcome
 
     async def create_backup(self, destination=None):
@@ -246,11 +277,61 @@ class BackupMachine:
             assert self.lost_blobs.issuperset(backup_file.missing_blobs)
             assert all(map(directory.read_blob, current.blobs))
             if saved:
-                assert saved.items <= current.items | current.removed_items
+                for item in saved.items.keys() - current.items.keys() - current.removed_items:
+                    assert not all(map(directory.read_blob, saved.items[item])), item
                 assert saved.versions == current.versions[: len(saved.versions)]
             destination.saved[job_id] = current
             destination.damaged_blobs -= current.blobs
+            reported_blobs = {*backup_file.damaged_blobs, *backup_file.missing_blobs}
+            assert self.list_damaged_files(destination, current) <= reported_blobs
         return "refused" if errors else "done"
+
+    def list_damaged_files(self, destination, contents):
+        names = open_directory(destination.address).list_files(f"blobs/{self.main.job_id}")
+        stored_blobs = set(map(parse_blob_name, names))
+        return stored_blobs & destination.damaged_blobs & contents.permanent_blobs
+
+    async def restore_copy(self, divergence):
+        """Restore a copy that differs from the periodic backup, whose commands then continue."""
+        job_id, operator = self.main.job_id, self.operator
+        version = (await operator.get_job(job_id)).latest.version
+        artifacts = {"words": b"%d" % next(self.value_counter)}
+
+        async def create_release(percentage=100):
+            options = {"skip_gate": True, "artifacts": artifacts, "percentage": percentage}
+            command = operator.release_version(job_id, version, **options)
+            assert await self.run_command(command) == "done"
+
+        await self.change_rollout()
+        if divergence == "damage_pinned_model":
+            await self.run_command(operator.pin_version(job_id, version))
+        else:
+            await create_release(10 if divergence == "complete_rollout" else 100)
+        if divergence == "repeat_release":
+            await self.withdraw_release()
+        if divergence == "damage_pinned_model":
+            await self.publish_version(self.main)
+        await self.create_backup(self.destinations[0])
+        await self.copy_backup()
+        copy = self.destinations[-1]
+        if divergence == "damage_pinned_model":
+            self.damage_files(copy, copy.saved[job_id].items[version])
+        elif divergence == "damage_artifact":
+            self.damage_files(copy, {BlobId(job_id, 0, compute_digest(artifacts["words"]))})
+        else:
+            await (create_release() if divergence == "repeat_release" else self.change_rollout())
+            await self.create_backup(self.destinations[0])
+        periodic = self.destinations[0]
+        await self.restore_backup(copy)
+        outcome = await self.create_backup(periodic)
+        await self.expire_backup(periodic, self.main)
+        return outcome
+
+    def damage_files(self, destination, blob_ids):
+        for name in open_directory(destination.address).list_files(f"blobs/{self.main.job_id}"):
+            if (blob_id := parse_blob_name(name)) in blob_ids:
+                write_raw_file(destination.address, name, b"damaged")
+                destination.damaged_blobs.add(blob_id)
 
     async def copy_backup(self):
         """The operator keeps an older copy."""
@@ -269,10 +350,8 @@ class BackupMachine:
             return "skipped"
         # Digests differ between runs, so the seed selects a version.
         version = self.random.choice(saved.versions[1:])
-        for name in open_directory(destination.address).list_files(f"blobs/{self.main.job_id}"):
-            if (blob_id := parse_blob_name(name)) in saved.blobs and blob_id.version == version:
-                write_raw_file(destination.address, name, b"damaged")
-                destination.damaged_blobs.add(blob_id)
+        blob_ids = saved.blobs | saved.permanent_blobs
+        self.damage_files(destination, {item for item in blob_ids if item.version == version})
         return "done"
 
     async def expire_backup(self, destination=None, job=None):
@@ -282,10 +361,18 @@ class BackupMachine:
         return "freed" if expire_blobs(destination.address, job.job_id) else "done"
 
     async def delete_backup(self):
-        destination = self.choose_destination()
-        if not (saved := destination.saved.pop(self.main.job_id, None)):
+        destination, job = self.choose_destination(), self.choose_job()
+        if job.job_id not in destination.saved:
             return "skipped"
-        delete_backup(destination.address, self.main.job_id)
+        try:
+            delete_backup(destination.address, job.job_id)
+        except ClusterError:
+            released_blobs = destination.saved[self.main.job_id].released_blobs
+            assert job is self.trial and any(item.job_id == job.job_id for item in released_blobs)
+            return "refused"
+        saved = destination.saved.pop(job.job_id)
+        if job is self.trial:
+            return "done"
         status = await self.operator.get_job(self.main.job_id)
         if all(end in saved.versions for _, end in status.numbering.gaps):
             # It is the live job's own backup, and `--all` includes that job's archive.
@@ -294,15 +381,16 @@ class BackupMachine:
             }
         return "done"
 
-    async def restore_backup(self):
+    async def restore_backup(self, source=None):
         """Follow the runbook, while the periodic commands continue for the other job."""
         job_id, operator = self.main.job_id, self.operator
         candidates = [item for item in self.destinations if job_id in item.saved]
         if not candidates:
             return "skipped"
-        source = self.random.choice(candidates)
+        source = source or self.random.choice(candidates)
         saved = source.saved[job_id]
         is_damaged = bool(saved.blobs & source.damaged_blobs)
+        is_damaged |= bool(self.list_damaged_files(source, saved))
         await delete_job(self.main)
         for destination in self.destinations:
             destination.archived_blobs = set()
@@ -330,7 +418,6 @@ class BackupMachine:
         assert (outcome == "incomplete") == is_damaged
         if is_damaged:
             self.lost_blobs |= source.damaged_blobs
-            self.removed_items |= saved.items - restored.items
         else:
             assert (restored.items, restored.versions[:-1]) == (saved.items, saved.versions)
             await self.check_restored_blobs(saved, restored)

@@ -15,10 +15,11 @@ from rookfl.cluster.backup.restore import IncompleteRestoreError, restore_job
 from rookfl.cluster.backup.saving import back_up_job, write_backup
 from rookfl.core.records.releases import MAX_RELEASE_COUNT
 from rookfl.core.settings.retention import RetentionConfig
+from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.system.errors import ClusterError
-from testkit.operations import delete_job
+from testkit.operations import delete_job, run_command
 from testkit.restores import delete_and_restore_job, replace_saved_job
 from testkit.waiting import wait_until
 from tests.integration.coordinator.blobs import get_job_directory, publish_versions
@@ -206,3 +207,114 @@ async def test_unreachable_file_is_not_taken_for_a_damaged_one(create_job, tmp_p
         patch.setattr(Path, "read_bytes", read_unless_stale)
         await restore_job(job.operator, job.job_id, tmp_path)
     assert (await restore_job(job.operator, job.job_id, tmp_path)).latest.model_digest == digest
+
+
+@pytest.mark.parametrize("change", ["repetition", "rollout", "route"])
+async def test_older_copy_does_not_replace_a_release_with_its_files(create_job, tmp_path, change):
+    entry, directory = await create_job(1, 1), tmp_path / "backup"
+    targeting = TargetingConfig(entry_job=entry.job_id, locales=("en",))
+    job = await create_job(1, 1, targeting=targeting)
+    operator, job_id = job.operator, job.job_id
+    percentage = 10 if change == "rollout" else 100
+    await operator.release_version(job_id, 0, skip_gate=True, percentage=percentage)
+    if change == "repetition":
+        await operator.withdraw_release(job_id, 1)
+    older = await back_up_job(operator, job_id, tmp_path / "older")
+    if change == "route":
+        await run_command(job, "job", "update", job_id, '--set=targeting.locales=["de"]')
+    if change == "rollout":
+        await operator.extend_rollout(job_id, 1, 100)
+    else:
+        await operator.release_version(job_id, 0, skip_gate=True)
+    saved = await back_up_job(operator, job_id, directory)
+    await delete_job(job)
+    number = older.job.releases[-1].number
+    await restore_job(operator, job_id, tmp_path / "older", served_release=number)
+
+    with pytest.raises(ClusterError, match="holds a release"):
+        await back_up_job(operator, job_id, directory)
+    assert read_backup(directory, job_id) == saved
+
+
+@pytest.mark.parametrize("subject", ["a release", "the pin"])
+async def test_item_that_a_restore_omitted_stays_where_it_is_intact(create_job, tmp_path, subject):
+    job, directory, copy = await create_job(1, 1), tmp_path / "backup", tmp_path / "copy"
+    operator, job_id = job.operator, job.job_id
+    digest = (await publish_versions(job, 2))[1].model_digest
+    await operator.pin_version(job_id, 1)
+    status = await operator.release_version(job_id, 0, skip_gate=True, artifacts={"a": b"a"})
+    saved = await back_up_job(operator, job_id, directory)
+    shutil.copytree(directory, copy)
+    digest = digest if subject == "the pin" else status.releases[-1].artifacts["a"].digest
+    next(copy.glob(f"blobs/*/*/{digest}*")).unlink()
+    await delete_job(job)
+    with pytest.raises(IncompleteRestoreError):
+        await restore_job(operator, job_id, copy, served_release=1, withdraw_missing_releases=True)
+
+    with pytest.raises(ClusterError, match=f"holds {subject}"):
+        await back_up_job(operator, job_id, directory)
+    expire_blobs(directory, job_id)
+    assert read_backup(directory, job_id) == saved and list(directory.glob(f"blobs/*/*/{digest}*"))
+    await back_up_job(operator, job_id, copy)
+
+
+async def test_sums_that_a_restore_omitted_expire_at_their_own_time(create_job, tmp_path):
+    job = await create_job(1, 1, verifiable_version_count=4)
+    operator, job_id, archive = job.operator, job.job_id, DirectoryArchive(tmp_path)
+    records = await publish_versions(job, 3)
+    await back_up_job(operator, job_id, tmp_path)
+    (tmp_path / "blobs" / job_id / "2" / records[2].sum_digest).unlink()
+    await delete_job(job)
+    with pytest.raises(IncompleteRestoreError):
+        await restore_job(operator, job_id, tmp_path)
+
+    for is_kept in (True, False):
+        await back_up_job(operator, job_id, tmp_path)
+        expire_blobs(tmp_path, job_id, keep_models=True)
+        assert bool(archive.read_blob(job_id, 1, records[1].sum_digest)) == is_kept
+        await add_versions(job, 2)
+
+
+async def test_model_that_another_saved_job_may_need_is_not_deleted(create_job, tmp_path):
+    job, source = await create_job(1, 1), await create_job(1, 1)
+    operator, archive = job.operator, DirectoryArchive(tmp_path)
+    record = (await publish_versions(source, 6))[1]
+    await operator.release_version(job.job_id, 1, source_job_id=source.job_id, skip_gate=True)
+    await back_up_jobs(operator, [job.job_id, source.job_id], tmp_path)
+    await delete_job(job)
+    await operator.prune_job(source.job_id, 3)
+    await back_up_job(operator, source.job_id, tmp_path)
+    with pytest.raises(ClusterError, match=f"job '{job.job_id}' has released version 1"):
+        delete_backup(tmp_path, source.job_id)
+
+    (tmp_path / f"{job.job_id}.json").write_text("damaged")
+    for delete in (delete_backup, expire_blobs):
+        with pytest.raises(ClusterError, match="move it to another directory"):
+            delete(tmp_path, source.job_id)
+    assert archive.read_blob(source.job_id, 1, record.model_digest)
+    assert not archive.read_blob(source.job_id, 1, record.sum_digest)
+
+
+@pytest.mark.parametrize(("is_snapshot", "added_count"), [(True, 1), (True, 0), (False, 1)])
+async def test_job_from_a_provably_later_source_is_saved(
+    create_job, tmp_path, is_snapshot, added_count
+):
+    job, directory = await create_job(1, 1), tmp_path / "backup"
+    operator, job_id = job.operator, job.job_id
+    await operator.pause_job(job_id)
+    await operator.pin_version(job_id, 0)
+    await back_up_job(operator, job_id, directory)
+    await operator.unpin_version(job_id, 0)
+    if added_count:
+        await add_versions(job, added_count)
+
+    async def fetch_blob(blob_id):
+        return await operator.get_blob(job_id, blob_id.version, blob_id.digest)
+
+    backup = await operator.get_backup(job_id)
+    await write_backup(backup, fetch_blob, tmp_path / "salvaged", is_snapshot=is_snapshot)
+    await delete_job(job)
+    await restore_job(operator, job_id, tmp_path / "salvaged")
+
+    _, errors = await back_up_jobs(operator, [job_id], directory)
+    assert (not errors) == (is_snapshot and added_count > 0)
