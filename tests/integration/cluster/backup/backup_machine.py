@@ -41,6 +41,11 @@ STEP_WEIGHTS = {
     "restore_backup": 3,
     "change_rollout": 1,
 }
+# These get no destination's address.
+CLUSTER_STEPS = {
+    *("publish_version", "release_version", "withdraw_release"),
+    *("change_rollout", "toggle_pin", "prune_models"),
+}
 # Each loss needs a change between a copy and the next backup, which independent steps rarely give.
 DIVERGENCES = "repeat_release", "complete_rollout", "damage_artifact", "damage_pinned_model"
 
@@ -123,7 +128,7 @@ class BackupMachine:
         outcome = await getattr(self, name)(*arguments)
         print(name, outcome)
         self.outcomes[name, outcome] += 1
-        for destination in self.destinations:
+        for destination in () if name in CLUSTER_STEPS else self.destinations:
             stored = open_directory(destination.address).list_files("blobs")
             assert destination.list_promised_blobs() <= set(map(parse_blob_name, stored))
             if saved := destination.saved.get(self.main.job_id):
