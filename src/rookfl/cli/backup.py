@@ -45,7 +45,7 @@ async def create_backup(client: "OperatorClient", directory: DirectoryArgument) 
         errors.append(f"job {job_id!r} is not saved: {reason}")
     errors += expire_absent_jobs(directory, {*unreadable_jobs, *(job.job_id for job in jobs)})
     try:
-        await save_audit_log(client.get_audit_page, directory)
+        await save_audit_log(client.get_audit_page, directory, should_repair=True)
     except (ClusterError, ProtocolError, OSError) as error:
         errors.append(f"the audit log is not saved: {error}")
     _report_backups(backup_files, errors)
@@ -237,6 +237,13 @@ def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str]) -> 
             )
         if backup_file.missing_blobs:
             errors.append(f"{prefix} {describe_blobs(versions, backup_file.missing_blobs)}")
+        if backup_file.damaged_blobs:
+            errors.append(
+                f"job {job.job_id!r}: the backup is usable, but has a damaged copy of "
+                f"{describe_blobs(versions, backup_file.damaged_blobs)}, which the source no "
+                f"longer retains; replace each such file in blobs/{job.job_id} by another copy, "
+                "or delete it"
+            )
     if errors:
         raise CommandError("; ".join(errors))
     if not backup_files:

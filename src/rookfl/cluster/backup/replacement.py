@@ -141,4 +141,5 @@ def _describe_pin(version: int) -> str:
 
 
 def _describe_release(release: Release) -> str:
-    return f"a release that it lists as {describe_release(release)}"
+    version = release.model and release.model.version
+    return f"a release of version {version}, listed as {describe_release(release)}"

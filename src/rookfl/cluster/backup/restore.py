@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
 from typing import TypeVar
 
-from msgspec import UNSET, structs
+from msgspec import structs
 
 from rookfl.client.operator import OperatorClient
 from rookfl.cluster.backup.directories import (
@@ -23,11 +23,12 @@ from rookfl.cluster.backup.missing_blobs import (
     MAX_RESTORED_KEPT_COUNT,
     describe_blobs,
     exclude_blobs,
+    find_damaged_blobs,
     find_record,
-    get_record,
+    record_omissions,
     retain_last_version,
 )
-from rookfl.cluster.backup.replacement import compute_source_digest
+from rookfl.cluster.backup.replacement import record_source
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import (
@@ -79,7 +80,7 @@ async def restore_job(
     directory = open_directory(directory)
     backup_file = read_backup(directory, job_id)
     listed_version = backup_file.backup.versions[-1].version
-    source_digest = compute_source_digest(backup_file)
+    source = backup_file
     backup_file = await asyncio.to_thread(_remove_damaged_versions, backup_file, directory)
     versions = backup_file.backup.versions
     saved = versions[-1]
@@ -126,15 +127,17 @@ async def restore_job(
     }
     intact_blobs = set(list_retained_blobs(job)) - absent_blobs
     job = exclude_blobs(job, versions, absent_blobs)
-    omitted_versions = {*(job.omitted_versions or ())} | {
-        b.version for b in absent_blobs if b.digest == get_record(versions, b.version).model_digest
-    }
-    omitted = tuple(sorted(omitted_versions)[-MAX_RESTORED_KEPT_COUNT:])
-    job = structs.replace(job, omitted_versions=omitted or UNSET)
     pins = (n for n in job.pinned_versions if n <= saved.version and job.retained.has_model(n))
-    job = structs.replace(job, pinned_versions=tuple(pins), source_digest=source_digest)
+    job = record_source(structs.replace(job, pinned_versions=tuple(pins)), source)
     missing_blob_count = len(absent_blobs.intersection(list_retained_blobs(job)))
     omitted_blobs = intact_blobs.difference(list_retained_blobs(job))
+    job = record_omissions(job, versions, absent_blobs | omitted_blobs)
+    archived_manifests = [
+        BlobId(job_id, record.version, record.manifest_digest)
+        for record in versions
+        if record.version < job.first_manifest_version
+    ]
+    damaged_manifests = await find_damaged_blobs(directory, archived_manifests)
     await _map_concurrently(
         upload_blob, [b for b in list_retained_blobs(job) if b not in absent_blobs]
     )
@@ -173,7 +176,7 @@ async def restore_job(
         first_version = job.numbering.offset_version(saved.version, 1)
         omissions.append(f"versions {first_version} to {listed_version}, which are damaged")
     # The command that wrote the backup has reported `missing_blobs`.
-    if damaged_blobs := absent_blobs.difference(backup_file.missing_blobs):
+    if damaged_blobs := absent_blobs.difference(backup_file.missing_blobs).union(damaged_manifests):
         blob_ids = sorted(damaged_blobs, key=lambda item: (item.version, item.digest))
         description = describe_blobs(backup_file.backup.versions, blob_ids)
         omissions.append(f"{description}, of which {directory} has no intact copy")

@@ -50,6 +50,7 @@ logger = logging.getLogger(__name__)
 # etcd allows 128 operations in a transaction by default.
 _KEYS_PER_TRANSACTION = 100
 _VERSIONS_PER_REPLY = 300
+_MAX_OMITTED_RANK_COUNT = 64
 
 
 class RestoreRoutes:
@@ -270,6 +271,7 @@ class RestoreRoutes:
         later_ids.update(unchecked_ids)
         saved_release = get_last_release(records.decode_job(restore.backup.job_record).releases)
         has_new_fallback = restore.served_release not in (None, saved_release.number)
+        saved_ranks = _list_current_ranks(job)
         job = await remove_missing_releases(
             view,
             self._replicator,
@@ -280,12 +282,19 @@ class RestoreRoutes:
             has_new_fallback,
             has_withdrawals=bool(restore.withdrawn_releases),
         )
+        if omitted_ranks := saved_ranks - _list_current_ranks(job):
+            ranks = sorted({*(job.omitted_ranks or ()), *omitted_ranks})[-_MAX_OMITTED_RANK_COUNT:]
+            job = msgspec.structs.replace(job, omitted_ranks=tuple(ranks))
         related = await prepare_job_write(view, None, job, is_restore=True, later_job_ids=later_ids)
         return update_pins(job, view.snapshot.jobs.values()), related
 
     async def _read_snapshot(self) -> Snapshot:
         self._runtime.check_readiness()
         return await self._view.read()
+
+
+def _list_current_ranks(job: Job) -> set[int]:
+    return {item.rank or 0 for item in job.releases if item.model and not item.is_withdrawn}
 
 
 def _check_page(content: bytes) -> None:
