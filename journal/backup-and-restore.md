@@ -90,5 +90,7 @@ The version's record proves the digest. Coordinators delete what a job does not 
 
 `tests/integration/cluster/backup/backup_machine.py` runs seeded commands on a real cluster: rounds, releases across two jobs, pins, prunes, archives, backups, older copies, damage, expiries, restores and a salvage.
 Its model holds what the operator API showed at each successful command. After every step, each directory must still have that. A refusal must be one that names another directory, where the backup must then succeed.
-Two seeds of 54 steps run in CI, on a directory and on SeaweedFS. Seeds 0 to 2 all fail on the code from before these fixes, and seeds 3 to 11 found nothing more after them.
+Two seeds run in CI: 54 steps on SeaweedFS, and 29 on a directory with four restores of a copy that differs by a repeated release, a rollout, or a damaged artifact or pinned model.
+Independent steps rarely give those sequences, and the model once took a restore's omissions for an operator's, so it missed their losses. A third seed would cost half as much time again.
+Seeds 0 to 2 all failed on the code from before the first fixes, and seeds 3 to 11 found nothing more after them.
 It has no races, no private job and no retention policy, which have their own tests.
