@@ -137,7 +137,7 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.command, self.path))
         fault = self.server.select_fault(self.command, self.path)
-        if isinstance(fault, int):
+        if fault and isinstance(fault, int):
             self.send_error(fault)
             return
         if fault == "stall":
