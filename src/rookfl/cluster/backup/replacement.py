@@ -19,7 +19,12 @@ from rookfl.tensors import compute_digest
 def record_source(job: Job, source: BackupFile) -> Job:
     """Return `job` with what proves to a later backup that it was restored from `source`."""
     position = _get_position(source.job) if source.is_snapshot else UNSET
-    return structs.replace(job, source_digest=_compute_digest(source), source_position=position)
+    return structs.replace(
+        job,
+        source_digest=_compute_digest(source),
+        source_position=position,
+        source_commands=_list_commands(source.job)[:-1] or UNSET,
+    )
 
 
 def find_lost_item(
@@ -68,7 +73,17 @@ def _is_restored_successor(job: Job, saved: BackupFile) -> bool:
     if not (job.source_position and saved.is_snapshot):
         return False
     position = _get_position(saved.job)
-    return job.source_position[0] == position[0] and job.source_position > position
+    # A paused or finished job changes only by commands.
+    has_later_command = any(
+        x in (job.source_commands or ()) for x in _list_commands(saved.job)[-1:]
+    )
+    return job.source_position[0] == position[0] and (
+        job.source_position > position or has_later_command
+    )
+
+
+def _list_commands(job: Job) -> tuple[str, ...]:
+    return tuple(compute_digest(key.encode())[:16] for key in job.idempotency_keys)
 
 
 def _get_position(job: Job) -> tuple[str, int, int]:

@@ -101,6 +101,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     source_digest: str | UnsetType = UNSET
     # The salt digest, last round ID and latest version of that record, if it was a snapshot.
     source_position: tuple[str, int, int] | UnsetType = UNSET
+    # Digests of that record's last `idempotency_keys` that a further command has followed.
+    source_commands: tuple[str, ...] | UnsetType = UNSET
     # In a restored job: what is absent because a restore lacked a blob, and not by a command.
     # The versions of models, the first and last version of sums and states, the ranks of releases.
     omitted_versions: tuple[int, ...] | UnsetType = UNSET

@@ -295,26 +295,26 @@ async def test_model_that_another_saved_job_may_need_is_not_deleted(create_job, 
     assert not archive.read_blob(source.job_id, 1, record.sum_digest)
 
 
-@pytest.mark.parametrize(("is_snapshot", "added_count"), [(True, 1), (True, 0), (False, 1)])
-async def test_job_from_a_provably_later_source_is_saved(
-    create_job, tmp_path, is_snapshot, added_count
-):
+@pytest.mark.parametrize("case", ["later_rounds", "later_command", "damaged", "earlier"])
+async def test_job_from_a_provably_later_source_is_saved(create_job, tmp_path, case):
     job, directory = await create_job(1, 1), tmp_path / "backup"
     operator, job_id = job.operator, job.job_id
     await operator.pause_job(job_id)
+    earlier = await operator.get_backup(job_id)
     await operator.pin_version(job_id, 0)
     await back_up_job(operator, job_id, directory)
     await operator.unpin_version(job_id, 0)
-    if added_count:
-        await add_versions(job, added_count)
+    if case == "later_rounds":
+        # These displace the idempotency key of the saved record's last command.
+        await add_versions(job, 9)
 
     async def fetch_blob(blob_id):
         return await operator.get_blob(job_id, blob_id.version, blob_id.digest)
 
-    backup = await operator.get_backup(job_id)
-    await write_backup(backup, fetch_blob, tmp_path / "salvaged", is_snapshot=is_snapshot)
+    backup = earlier if case == "earlier" else await operator.get_backup(job_id)
+    await write_backup(backup, fetch_blob, tmp_path / "salvaged", is_snapshot=case != "damaged")
     await delete_job(job)
     await restore_job(operator, job_id, tmp_path / "salvaged")
 
     _, errors = await back_up_jobs(operator, [job_id], directory)
-    assert (not errors) == (is_snapshot and added_count > 0)
+    assert (not errors) == case.startswith("later")
