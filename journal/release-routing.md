@@ -93,7 +93,7 @@ So it refuses until `--withdraw-release` says which. A backup from before format
 of equal conditions, so it agreed with the bug. It now compares sets of enumerated phones.
 The previous code fails 11 of 20 seeds. Without the inheritance, 2 of 20 fail. With the old rule for scripts none of 20 did, until a step narrowed a language on purpose; then 2 of 6.
 
-**Left.** The withdrawal of the replacing release returns phones to the arm's model even if the guard has flagged that, since a withdrawal skips only its own job's releases.
+A withdrawal skips only its own job's flagged releases, so it first returned phones to a replaced arm's flagged model. It is now refused until that release is withdrawn.
 
 ## Three wrong answers of the first design
 

@@ -164,6 +164,24 @@ def test_entry_job_replaces_and_withdraws_the_model_of_a_stopped_arm():
     run_steps(check_steps)
 
 
+def test_withdrawal_returns_no_phone_to_the_flagged_model_of_a_replaced_arm():
+    async def check_steps(steps):
+        phones = create_phones("en")
+        await steps.create_job("fast", entry_job=JOB_ID, experiment="rate", arm=(0, 40))
+        await steps.release("fast")
+        await steps.stop_job("fast")
+        await steps.release(JOB_ID, "next")
+        await steps.change_record("fast", lambda job: flag_versions(job, 0, 0))
+        with pytest.raises(RefusalError, match="release 1 of job 'fast', which the guard has flag"):
+            await steps.withdraw_release(JOB_ID, 1)
+        assert await steps.load_models(*phones) == {"next"}
+        for job_id in ("fast", JOB_ID):
+            await steps.withdraw_release(job_id, 1)
+        assert await steps.load_models(*phones) == {None}
+
+    run_steps(check_steps)
+
+
 def create_arm(start=0, end=50, **conditions):
     return {"entry_job": JOB_ID, "experiment": "rate", "arm": (start, end), **conditions}
 

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 
 from rookfl.core.legacy.stored_releases import get_ranked_releases
 from rookfl.core.records.releases import History, Release, list_reachable_releases
+from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.release_replacements import (
     is_replaced,
@@ -18,9 +19,10 @@ from rookfl.core.settings.targeting import are_disjoint, covers_targeting
 def find_withdrawal_conflict(
     jobs: Mapping[str, Job], job: Job, withdrawn: Release, history: History
 ) -> str | None:
-    """Return why devices of `withdrawn` would keep its files although `job` gets `history`.
+    """Return why devices of `withdrawn` would keep its files, or get an arm's flagged ones.
 
-    A job never waits for one that waits for it, so some job can always withdraw the files.
+    `history` is the new one of `job`. A job never waits for one that waits for it, so some job
+    can always withdraw the files.
     """
     for own, other, release in _list_preferred_copies(jobs, job, withdrawn):
         is_hidden = is_replaced_in_scope(other.job_id, release, history, own.targeting or None)
@@ -29,6 +31,21 @@ def find_withdrawal_conflict(
                 f"devices of release {withdrawn.number} would keep its files, which job "
                 f"{other.job_id!r} serves as release {release.number}; withdraw that one first"
             )
+    for other in jobs.values():
+        for release in list_routed_releases(other):
+            if (
+                is_replaced(other.job_id, release, withdrawn)
+                and is_release_flagged(jobs, release)
+                and not is_replaced_in_scope(
+                    other.job_id, release, history, withdrawn.targeting or None
+                )
+                and job.job_id not in _list_awaited_job_ids(jobs, other, release)
+            ):
+                return (
+                    f"devices of release {withdrawn.number} would return to release "
+                    f"{release.number} of job {other.job_id!r}, which the guard has flagged; "
+                    "withdraw that one first"
+                )
     return None
 
 
