@@ -237,7 +237,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
-- [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio publishes almost nothing on saturated machines
+- [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [recovered-holder-is-omitted-from-retries](bugs/recovered-holder-is-omitted-from-retries.md): After a key holder's disk is replaced, retries of that version tolerate no further restart
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
@@ -266,6 +266,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [adapter-stores-packed-base](bugs/adapter-stores-packed-base.md): An adapter contained the packed weights of a Quanto base
 - [adapters-refuse-control-variates](bugs/adapters-refuse-control-variates.md): The adapters refused a version with control variates
 - [adaptive-clipping-erases-rare-class](bugs/adaptive-clipping-erases-rare-class.md): Default clipping erased a class that few devices hold
+- [aggregator-without-inodes-abandons-rounds](bugs/aggregator-without-inodes-abandons-rounds.md): An aggregator without free inodes stayed ready, and every round was abandoned
 - [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
 - [apply-prunes-its-own-source](bugs/apply-prunes-its-own-source.md): `rookfl apply` deleted the version from which the same file created a job
 - [apply-stops-halfway-at-query](bugs/apply-stops-halfway-at-query.md): `rookfl apply` stopped halfway at a query that inherited `initial_model`
@@ -274,10 +275,12 @@ One entry per design decision. An entry names modules and figures as they were w
 - [assigned-gradient-repeats-proximal-term](bugs/assigned-gradient-repeats-proximal-term.md): A gradient that the app computes from `.grad` and assigns got the proximal term again
 - [async-client-hangs-on-stop-iteration](bugs/async-client-hangs-on-stop-iteration.md): The asynchronous clients hung if `train` raised `StopIteration`
 - [audit-archive-trusts-damaged-copy](bugs/audit-archive-trusts-damaged-copy.md): `audit archive` deleted entries whose saved copy was damaged
+- [audit-damage-is-not-repaired](bugs/audit-damage-is-not-repaired.md): A damaged audit file was not noticed, or ended the backups of the audit log
 - [audit-names-wrong-deleted-job](bugs/audit-names-wrong-deleted-job.md): The audit log recorded the deletion of a job that still existed
 - [averaged-tensor-precision](bugs/averaged-tensor-precision.md): Averaged tensors did not get the weighted mean delta
 - [averaged-tensors-hide-noise](bugs/averaged-tensors-hide-noise.md): Large averaged tensors hid noise from the density test
 - [backup-aborts-concurrent-archive](bugs/backup-aborts-concurrent-archive.md): A backup made a concurrent archive fail
+- [backup-ignores-damaged-archive](bugs/backup-ignores-damaged-archive.md): `backup create` and `restore` exited with 0 beside a damaged archived manifest
 - [backup-misses-released-version](bugs/backup-misses-released-version.md): A backup could hold a release without its model
 - [backup-of-restored-job-erases-later-release](bugs/backup-of-restored-job-erases-later-release.md): The backup of a restored job erased a later release
 - [backup-of-running-job-saves-version-0](bugs/backup-of-running-job-saves-version-0.md): A slow backup of a running job saved only version 0
@@ -318,6 +321,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [concurrent-restores-mix-evaluations](bugs/concurrent-restores-mix-evaluations.md): A restore could adopt the evaluations of a concurrent one
 - [concurrent-role-updates](bugs/concurrent-role-updates.md): Two concurrent role updates froze every tensor
 - [constants-inflate-the-step](bugs/constants-inflate-the-step.md): Large constants in a trained matrix inflated its steps
+- [continued-arm-release-returns](bugs/continued-arm-release-returns.md): A replaced arm's model returns once the arm trains on
 - [control-variates-hide-flag](bugs/control-variates-hide-flag.md): Control variates hide that a model is a copy of a flagged one
 - [controls-dominate-the-norm](bugs/controls-dominate-the-norm.md): Controls and statistics inflated the first step, and got honest devices rejected
 - [controls-hide-repeated-model](bugs/controls-hide-repeated-model.md): Control variates hid from the key holders that two jobs trained one model
@@ -373,6 +377,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [etcd-leadership-moves-to-failed-leader](bugs/etcd-leadership-moves-to-failed-leader.md): etcd's new leader tried to hand over to the coordinator that had just failed
 - [etcd-outage-costs-shards](bugs/etcd-outage-costs-shards.md): A healthy aggregator gave up its shards after a short outage of etcd
 - [etcd-stall-withdraws-stored-releases](bugs/etcd-stall-withdraws-stored-releases.md): After the upgrade, an etcd stall during a withdrawal deletes the previous release's model
+- [evaluated-copy-is-not-replicated](bugs/evaluated-copy-is-not-replicated.md): A new disk never fetched the 8-bit copy of a pending evaluation
 - [evaluation-evicts-routed-round](bugs/evaluation-evicts-routed-round.md): A device repeated an evaluation and a routed round in a loop
 - [evaluation-fails-while-quorum-sleeps](bugs/evaluation-fails-while-quorum-sleeps.md): An evaluation fails for lack of a quorum that is known to be asleep
 - [evaluation-omits-devices-of-earlier-schedule](bugs/evaluation-omits-devices-of-earlier-schedule.md): An evaluation omits devices that still follow an earlier schedule
@@ -383,6 +388,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [example-count-limit](bugs/example-count-limit.md): A high `max_example_count` rounded small deltas to zero
 - [expire-all-deletes-archive-of-other-job](bugs/expire-all-deletes-archive-of-other-job.md): `backup expire --all` deleted the archive of a later job with the same ID
 - [expire-all-deletes-archive-of-restored-job](bugs/expire-all-deletes-archive-of-restored-job.md): `backup expire --all` deleted the archive of a restored job
+- [expire-all-deletes-released-model](bugs/expire-all-deletes-released-model.md): `backup expire --all` deleted the model that another saved job had released
+- [expire-deletes-artifact-omitted-by-restore](bugs/expire-deletes-artifact-omitted-by-restore.md): What a restore from a damaged copy omitted was then deleted from the intact backup
 - [expire-deletes-model-omitted-by-restore](bugs/expire-deletes-model-omitted-by-restore.md): `backup expire` deleted an intact model that a restore had omitted
 - [expire-keeps-noise-keys-of-deleted-job](bugs/expire-keeps-noise-keys-of-deleted-job.md): `backup expire` kept a deleted private job's sums and noise keys
 - [extension-with-controls-loses-flag](bugs/extension-with-controls-loses-flag.md): The exported model of a flagged extension with control variates needs no gate
@@ -439,6 +446,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
 - [holder-restarts-hide-combination](bugs/holder-restarts-hide-combination.md): Key holders that were down in turn released four sums that isolated a device
 - [holders-forget-sum-after-10000](bugs/holders-forget-sum-after-10000.md): Key holders forgot a sum after 10,000 others, and not the stated 20,000
+- [host-and-port-become-local-directory](bugs/host-and-port-become-local-directory.md): `user@nas01:22/srv/backup` and an unexpanded `~/backup` became local directories
 - [imprecise-secure-version-is-unmarked](bugs/imprecise-secure-version-is-unmarked.md): A secure version with a large rounding error has no mark
 - [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
@@ -488,11 +496,13 @@ One entry per design decision. An entry names modules and figures as they were w
 - [locale-shift-pauses-secure-job](bugs/locale-shift-pauses-secure-job.md): A shift between locales pauses a healthy secure job
 - [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
 - [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
+- [lost-blob-makes-survivors-unready](bugs/lost-blob-makes-survivors-unready.md): After one blob was lost everywhere, any coordinator's outage made the others unready
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
 - [lost-last-sum-blocks-private-job](bugs/lost-last-sum-blocks-private-job.md): A private job whose last sum was lost never finished
 - [lost-model-blocks-unrelated-rollout](bugs/lost-model-blocks-unrelated-rollout.md): One job's lost flagged model failed the rollouts of an unrelated job
 - [lost-page-hides-flagged-extension](bugs/lost-page-hides-flagged-extension.md): A lost page let a restore serve a copy of a flagged extension
 - [lost-page-of-other-job-prevents-restore](bugs/lost-page-of-other-job-prevents-restore.md): A lost page of one job's version records prevented the restore of another job
+- [lost-page-stops-replication](bugs/lost-page-stops-replication.md): One lost page of version records made disk replacements delete intact models
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [low-restore-bound-spends-budget-twice](bugs/low-restore-bound-spends-budget-twice.md): A job continued although devices showed that its restore had lost a version
 - [lowered-clip-norm-shortens-secure-step](bugs/lowered-clip-norm-shortens-secure-step.md): A lowered clip norm shortened one step of a secure average
@@ -527,6 +537,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [old-follower-endorses-refused-list](bugs/old-follower-endorses-refused-list.md): A follower of release 0.5.0 had a list endorsed that the leader abandoned
 - [old-host-confirms-versions](bugs/old-host-confirms-versions.md): The old host of a moved coordinator confirmed versions
 - [old-host-starts-during-outage](bugs/old-host-starts-during-outage.md): With an external etcd, an old host that started while all coordinators were down excluded them
+- [old-progress-covers-undecodable-job](bugs/old-progress-covers-undecodable-job.md): An old progress file made a coordinator ready without an undecodable job's later blobs
+- [older-copy-erases-repeated-release](bugs/older-copy-erases-repeated-release.md): A job from an older copy erased a release that had been withdrawn and created again
+- [older-copy-erases-route-and-rollout](bugs/older-copy-erases-route-and-rollout.md): A job from an older copy erased a release for another locale, and a completed rollout
 - [older-overlapping-backup-wins](bugs/older-overlapping-backup-wins.md): Of two overlapping backups, the older replaced the newer
 - [one-partitioned-device-evicts-uploads](bugs/one-partitioned-device-evicts-uploads.md): One device that could not reach its aggregator ended all uploads there
 - [one-request-hides-unreachable-aggregator](bugs/one-request-hides-unreachable-aggregator.md): One device's requests hid an aggregator that the others could not reach
@@ -568,6 +581,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [quantization-observers-stay-frozen](bugs/quantization-observers-stay-frozen.md): `save_module` froze the observers of quantization-aware training
 - [query-omits-numpy-booleans](bugs/query-omits-numpy-booleans.md): A query omitted NumPy's booleans, and ordinary Thai and Tamil words
 - [query-string-replaces-cached-model](bugs/query-string-replaces-cached-model.md): One request without a token replaced a model in the CDN's cache
+- [range-downloads-exhaust-memory](bugs/range-downloads-exhaust-memory.md): Downloads with a bounded range still exhausted an aggregator's memory
 - [rare-locale-fails-secure-gate](bugs/rare-locale-fails-secure-gate.md): A few phones of another locale made a secure job's gate refuse every model
 - [rare-rows-are-taken-for-decay](bugs/rare-rows-are-taken-for-decay.md): The gradients of rare words were taken for weight decay, and Adam's L2 penalty was not
 - [read-only-aggregator-abandons-rounds](bugs/read-only-aggregator-abandons-rounds.md): An aggregator with a read-only disk kept its shard, and no round published
@@ -595,6 +609,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [repeated-command-changes-recreated-job](bugs/repeated-command-changes-recreated-job.md): A retried command took effect again, in a later job with the same ID or after 4,096 others
 - [repeated-release-is-not-served](bugs/repeated-release-is-not-served.md): A confirmed release of a successor job reaches no phone
 - [repeated-source-job-creation-fails](bugs/repeated-source-job-creation-fails.md): Repeating the creation of a `[source]` job failed after an update and the source's deletion
+- [replaced-arm-release-returns](bugs/replaced-arm-release-returns.md): A replaced arm's model returns with the entry job's next release
 - [replaced-gradient-multiplies-proximal-term](bugs/replaced-gradient-multiplies-proximal-term.md): The proximal term was multiplied if `backward` replaced a gradient
 - [required-secure-aggregation-refuses-file-evaluation](bugs/required-secure-aggregation-refuses-file-evaluation.md): With `require_secure_aggregation`, no model file could be evaluated
 - [resaved-extension-of-upload-loses-flag](bugs/resaved-extension-of-upload-loses-flag.md): An upload's extension loses its flag if it is saved without metadata
@@ -616,6 +631,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restore-revives-stopped-arm](bugs/restore-revives-stopped-arm.md): A stopped arm was restored as paused
 - [restore-serves-copy-of-flagged-model](bugs/restore-serves-copy-of-flagged-model.md): A restore that withdrew a missing release served a copy of a flagged model
 - [restore-serves-flagged-release](bugs/restore-serves-flagged-release.md): A restore's `--serve-release` fell back to a flagged model
+- [restore-serves-withdrawn-remaining-release](bugs/restore-serves-withdrawn-remaining-release.md): A restore serves a remaining release that was withdrawn after the backup
 - [restore-times-out-on-slow-link](bugs/restore-times-out-on-slow-link.md): A restore from a bucket failed on a healthy link of 12 Mbit/s
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
@@ -654,10 +670,12 @@ One entry per design decision. An entry names modules and figures as they were w
 - [salvage-revives-deleted-records](bugs/salvage-revives-deleted-records.md): A salvage of a damaged database revived records of deleted jobs
 - [salvage-saves-previous-job-record](bugs/salvage-saves-previous-job-record.md): After one flipped bit, `backup salvage` omitted the last version and exited with 0
 - [salvage-writes-unrestorable-backup](bugs/salvage-writes-unrestorable-backup.md): `backup salvage` exited with 0 and wrote a backup with a gap in its versions
+- [salvaged-job-stops-periodic-backup](bugs/salvaged-job-stops-periodic-backup.md): After a salvage and a restore, the periodic backup refused a newer job
 - [same-number-has-two-models](bugs/same-number-has-two-models.md): One release number names two models after a phone's profile changes
 - [same-size-vocabulary-permutes-hidden-units](bugs/same-size-vocabulary-permutes-hidden-units.md): A new vocabulary of equal size permuted an LSTM's gates
 - [scaled-logits-break-first-step](bugs/scaled-logits-break-first-step.md): The first step ruined a random model whose logits have a temperature
 - [scattered-unused-values-are-erased](bugs/scattered-unused-values-are-erased.md): Any penalty on the devices erased the unused values of a matrix whose slices had grown
+- [script-release-blocks-withdrawal](bugs/script-release-blocks-withdrawal.md): A release for `zh-Hans` counts as replacing one for `zh`
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
 - [second-process-deletes-temporary-files](bugs/second-process-deletes-temporary-files.md): A second process deleted a coordinator's temporary files
 - [second-restore-ignores-tombstone](bugs/second-restore-ignores-tombstone.md): A second restore reused version numbers that the cluster knew
@@ -673,6 +691,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-non-finite-updates-raise-no-alert](bugs/secure-non-finite-updates-raise-no-alert.md): NaN updates raised no alert in a secure job
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
 - [selector-is-started-as-aggregator](bugs/selector-is-started-as-aggregator.md): The manual's commands started a selector as an aggregator
+- [selector-refuses-after-a-pause](bugs/selector-refuses-after-a-pause.md): A selector with spare capacity refused check-ins after a short pause
 - [serve-release-names-flagged-copy](bugs/serve-release-names-flagged-copy.md): `--serve-release` returns to a copy of a flagged model
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
 - [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
@@ -706,15 +725,18 @@ One entry per design decision. An entry names modules and figures as they were w
 - [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
 - [stopped-aggregator-blocks-gate-of-recreated-job](bugs/stopped-aggregator-blocks-gate-of-recreated-job.md): An aggregator that misses a job's deletion and recreation makes the new job's gate refuse
 - [stopped-arm-hides-later-releases](bugs/stopped-arm-hides-later-releases.md): A stopped arm's release hides every later release of the entry job
+- [stopped-arm-is-not-replaced](bugs/stopped-arm-is-not-replaced.md): The entry job's release does not replace a stopped arm that has a condition
 - [stopped-peer-fails-multi-job-check-in](bugs/stopped-peer-fails-multi-job-check-in.md): A check-in with many jobs times out while the other aggregator is stopped
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
 - [stored-files-lack-cache-control](bugs/stored-files-lack-cache-control.md): Files in the artifact store had no Cache-Control
 - [stored-report-ignores-new-pins](bugs/stored-report-ignores-new-pins.md): A stored report went to a key holder that was no longer pinned
 - [stricter-holder-blocks-rollback](bugs/stricter-holder-blocks-rollback.md): The manual omitted that one stricter key holder can block a job after a rollback
+- [swapped-entry-jobs-block-withdrawal](bugs/swapped-entry-jobs-block-withdrawal.md): Two jobs refuse each other's withdrawal
 - [sweep-fails-with-dataloader-workers](bugs/sweep-fails-with-dataloader-workers.md): A `DataLoader` with workers failed in the sweep and in the simulator
 - [sweep-misreads-runs](bugs/sweep-misreads-runs.md): A sweep ended at one error, averaged accuracy with loss, and wrote another job than it ranked
 - [targeting-prevents-withdrawal](bugs/targeting-prevents-withdrawal.md): With 2 KB of targeting, no release could be created or withdrawn
+- [temporary-clusters-leave-counters](bugs/temporary-clusters-leave-counters.md): Temporary clusters left counter files in /dev/shm
 - [tensor-order-differs-from-simulation](bugs/tensor-order-differs-from-simulation.md): A model's tensors were sorted in simulation, and shuffled on devices
 - [three-sums-of-one-model](bugs/three-sums-of-one-model.md): Three secure sums of one model isolated a device
 - [tied-embeddings-diverge](bugs/tied-embeddings-diverge.md): A model with both names of a tied embedding hardly learned in a private or secure job
@@ -725,6 +747,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [trainer-reads-secure-sum](bugs/trainer-reads-secure-sum.md): A trainer computed one device's metric in a secure job
 - [trainer-verify-fails-private-versions](bugs/trainer-verify-fails-private-versions.md): `verify` by a trainer reported a private job's intact versions as failed
 - [training-thread-retains-model](bugs/training-thread-retains-model.md): The training thread sometimes kept a fourth copy of the model
+- [truncated-blobs-pass-node-wait](bugs/truncated-blobs-pass-node-wait.md): A coordinator that started with empty blob files was ready
 - [truncated-leader-database-prevents-rejoin](bugs/truncated-leader-database-prevents-rejoin.md): No coordinator could rejoin while etcd's leader had a truncated database
 - [truncated-update-is-not-aborted](bugs/truncated-update-is-not-aborted.md): A truncated update of 0.5.0 did not abort its assignment
 - [two-members-cannot-outvote-damage](bugs/two-members-cannot-outvote-damage.md): With two coordinators, a damaged key or record of the state could be read
@@ -758,6 +781,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [value-type-reveals-device-data](bugs/value-type-reveals-device-data.md): A query of another value type revealed whether a device has values
 - [verify-confuses-damage-and-outage](bugs/verify-confuses-damage-and-outage.md): `verify` took a damaged archive for a pruned one, and an outage for a failed version
 - [verify-fails-archived-restore](bugs/verify-fails-archived-restore.md): `verify` failed an intact restored job whose earlier manifests were archived
+- [verify-ignores-damaged-parent](bugs/verify-ignores-damaged-parent.md): `verify --version N --archive` took a damaged parent model for a pruned one
 - [version-page-with-gap](bugs/version-page-with-gap.md): A page of version records could be stored with a gap
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
@@ -767,11 +791,14 @@ One entry per design decision. An entry names modules and figures as they were w
 - [weight-quorum-abandons-a-full-round](bugs/weight-quorum-abandons-a-full-round.md): A fault-free round with its quorum of updates is abandoned for its weight
 - [wide-metric-range-gives-wrong-mean](bugs/wide-metric-range-gives-wrong-mean.md): A wide metric range gives a wrong mean
 - [widened-route-serves-other-language](bugs/widened-route-serves-other-language.md): Widening a routed job's training gives further phones its old release
+- [withdrawal-ends-other-audiences](bugs/withdrawal-ends-other-audiences.md): A withdrawal also withdraws another audience's flagged release
 - [withdrawal-forgets-passed-gate](bugs/withdrawal-forgets-passed-gate.md): Withdrawals forget that the full release passed a gate
 - [withdrawal-is-reported-as-creation](bugs/withdrawal-is-reported-as-creation.md): After an upgrade, a withdrawal sends `release.created`
 - [withdrawal-is-unsigned](bugs/withdrawal-is-unsigned.md): An app that pins the release key cannot follow the first withdrawal after an upgrade
 - [withdrawal-misses-flag](bugs/withdrawal-misses-flag.md): A withdrawal serves a flagged copy, or fails, if its search for flags fails
+- [withdrawal-misses-stopped-arm](bugs/withdrawal-misses-stopped-arm.md): The withdrawal of a remaining release leaves its model on a stopped arm's phones
 - [withdrawal-serves-copy-of-unreachable-model](bugs/withdrawal-serves-copy-of-unreachable-model.md): A withdrawal serves a copy of a flagged model that is unreachable
+- [withdrawal-serves-flagged-arm](bugs/withdrawal-serves-flagged-arm.md): A withdrawal returned phones to a stopped arm's flagged model
 - [withdrawal-serves-flagged-release](bugs/withdrawal-serves-flagged-release.md): A withdrawal returns some apps to a flagged version
 - [withdrawal-serves-same-bytes-with-controls](bugs/withdrawal-serves-same-bytes-with-controls.md): A withdrawal serves the withdrawn bytes if one copy has control variates
 - [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
