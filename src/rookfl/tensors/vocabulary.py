@@ -1,6 +1,7 @@
 """A model's word list, and the change of its rows to another vocabulary."""
 
 import json
+import math
 import re
 import unicodedata
 from collections import Counter
@@ -23,7 +24,8 @@ MAX_VOCABULARY_BYTES = 8 * 2**20
 
 # Of the shorter list.
 _MIN_COMMON_FRACTION = 0.5
-_OUTPUT_LAYER_PATTERN = re.compile("out|head|decoder|logit|unembed|classifier", re.IGNORECASE)
+# Of the old length. An axis that differs by less may be the vocabulary's, with special tokens.
+_MAX_PADDING_FRACTION = 1 / 8
 _MAX_LISTED_NAME_COUNT = 20
 
 
@@ -120,7 +122,7 @@ def extend_vocabulary(
         indices = rows or np.minimum(np.arange(new_size), old_size)
         extended[name] = np.concatenate([tensor, row], axis).take(indices, axis)
     if "*" in patterns:
-        _check_default_selection(selected, old_size)
+        _check_default_selection(model, selected, old_size)
     return extended
 
 
@@ -170,19 +172,31 @@ def _is_merged(old_words: Sequence[str], new_words: Sequence[str], index: int) -
     return is_in_position and new_words[index].startswith(old_words[-1])
 
 
-def _check_default_selection(selected: Tensors, old_size: int) -> None:
-    """A length is no evidence for more than one embedding, one output matrix and one bias."""
+def _check_default_selection(model: Tensors, selected: Tensors, old_size: int) -> None:
+    """A length is no evidence for more than one embedding, and one bias with its layer's matrix."""
     tensors = {name: tensor for name, tensor in selected.items() if is_float_tensor(tensor)}
     layers = {name: re.sub(r"[^./]*$", "", name[-256:]) for name in tensors}
     biased_layers = {layers[name] for name in tensors if tensors[name].size == old_size} - {""}
     first_names: dict[str, str] = {}
     for name, tensor in tensors.items():
-        is_output = layers[name] in biased_layers or _OUTPUT_LAYER_PATTERN.search(name)
+        is_output = layers[name] in biased_layers
         kind = "bias" if tensor.size == old_size else "output" if is_output else "embedding"
         # The copies of a tied weight are equal.
         if not np.array_equal(tensors[first_names.setdefault(kind, name)], tensor):
             raise InvalidModelError(
                 f"{len(selected)} tensors have an axis of length {old_size}, so the vocabulary's "
                 "are ambiguous; list those with a row per word in vocabulary_tensors: "
+                f"{json.dumps(sorted(selected)[:_MAX_LISTED_NAME_COUNT])}"
+            )
+    # Without both an embedding and a bias, any longer axis may be the vocabulary's instead.
+    padding = _MAX_PADDING_FRACTION * old_size
+    max_length = old_size + padding if {"embedding", "bias"} <= first_names.keys() else math.inf
+    for name, tensor in model.items():
+        is_similar = any(old_size - padding < length < max_length for length in tensor.shape)
+        if is_similar and name not in selected:
+            raise InvalidModelError(
+                f"tensor {name!r} has shape {list(tensor.shape)}, and would not change although "
+                f"it may have a row for each of the {old_size} words. If so, give it exactly one "
+                "row per word; otherwise list the tensors that have them in vocabulary_tensors: "
                 f"{json.dumps(sorted(selected)[:_MAX_LISTED_NAME_COUNT])}"
             )

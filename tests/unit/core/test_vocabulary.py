@@ -42,12 +42,30 @@ def test_other_axis_of_the_old_length_needs_vocabulary_tensors(word_shapes, othe
         assert np.array_equal(remapped[name], tensor[::-1] if name in word_shapes else tensor)
 
 
-@pytest.mark.parametrize("shapes", [EMBEDDING | OUTPUT, EMBEDDING | {"lm_head.weight": (8, 3)}])
+@pytest.mark.parametrize("shapes", [EMBEDDING | OUTPUT, EMBEDDING])
 def test_embedding_with_its_copy_and_an_output_layer_is_unambiguous(shapes):
     model = create_model(shapes)
     model["shared.weight"] = model["embedding.weight"].copy()
     remapped = remap_vocabulary(model, WORDS, WORDS[::-1], ["*"])
     assert all(np.array_equal(remapped[name], tensor[::-1]) for name, tensor in model.items())
+
+
+@pytest.mark.parametrize(
+    "shapes",
+    [
+        {"embedding": (64, 4), "classifier.weight": (3, 64), "classifier.bias": (3,)},
+        {"embedding": (64, 4), "lm_head.weight": (64, 4)},
+        {"embedding": (65, 4), "output.weight": (64, 4), "output.bias": (64,)},
+        {"embedding": (64, 4), "output.weight": (63, 4), "output.bias": (63,)},
+        {"embedding": (64, 4), "output.weight": (128, 4)},
+        {"embedding": (500, 4), "output.weight": (64, 4), "output.bias": (64,)},
+        {"embedding": (65, 4), "up.weight": (64, 4), "up.bias": (64,), "down.weight": (4, 64)},
+    ],
+)
+def test_unclear_or_padded_vocabulary_axis_is_refused(shapes):
+    words = list(map(str, range(64)))
+    with pytest.raises(InvalidModelError, match="vocabulary_tensors"):
+        remap_vocabulary(create_model(shapes), words, words[::-1], ["*"])
 
 
 @pytest.mark.parametrize(
