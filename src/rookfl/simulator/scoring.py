@@ -22,7 +22,11 @@ ScoringFunction = Callable[..., Any]
 _WHOLE_GROUP = "all"
 # The patterns match a lowercase key.
 _ACCURACY_PATTERN = re.compile(r"(?<![a-z])acc(uracy)?(?![a-z])")
-_LOSS_PATTERN = re.compile(r"loss(es)?\b|loss_|(?<![a-z])(perplexity|ppl|error|r?mse|nll)(?![a-z])")
+_LOSS_PATTERN = re.compile(
+    r"loss(es)?(?![a-z])|entropy|perplexity|divergence|distance|deviance|(?<![a-z])"
+    r"(err(ors?)?|cost|ppl|nll|xent|[bc]ce|kld|bp[bcw]|brier|huber|hinge|[wce]er|f[pn]r|ece"
+    r"|n?r?msl?e|n?mae|medae|[sw]?mape|mase)(?![a-z])"
+)
 
 
 class Scorer:
