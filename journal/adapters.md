@@ -11,8 +11,9 @@ A job needs names that are equal on every device.
 | A walk over the layers, with default names renumbered within each parent (chosen) | Stable for a second instance and after `save` and `load_model`. It reads three private lists, hence `keras<4`. |
 | Attribute names everywhere | Every new file would be unreadable for installed apps. |
 | Numbers in the order of the attributes' names | It would silently swap the layers of stored models. |
-| The attributes in the file's metadata | `load_weights` gets only tensors, and quantized copies have no metadata. |
-| Attribute names only where a swap would [raise no error](bugs/keras-attribute-order-swaps-weights.md) (added) | The class stays in the name, since `self.dense_1` would collide with a number. |
+| The attributes in the file's metadata (chosen) | `load_weights` gets only tensors, so quantized copies keep this key, and the SDK records it by the decoded arrays. Other file readers lose it. |
+| Attribute names only where a swap would [raise no error](bugs/keras-attribute-order-swaps-weights.md) | Tried, and withdrawn: [installed apps refused the file](bugs/installed-keras-app-refuses-new-job.md). |
+| An extra tensor with the attributes | Installed apps refuse an unknown tensor. |
 
 Two details would have been silent errors. `enable_lora` makes a kernel non-trainable in a trainable
 layer, which by the public attributes looks like a moving mean, so the role comes from the list in which

@@ -8,6 +8,6 @@ An independent tester (a model) found it. The loss fell by 0.16 to 0.18 in 50 ro
 
 **Fix.** That of [shared storage](shared-storage-tie-breaks-private-job.md).
 
-**Cost.** `load_adapter` of 0.6.0 refuses a newly saved file of such an adapter.
+**Cost.** `load_adapter` of 0.6.0 refuses a new private job's model of such an adapter.
 
 **Test.** The case `transposed` in `tests/unit/client/test_client_aliases.py`.

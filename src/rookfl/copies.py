@@ -13,7 +13,12 @@ from rookfl.core.config import JobConfig
 from rookfl.core.optimizers.averaging import compute_step_ratio
 from rookfl.core.rounds.downloads import NO_VARIANT, VARIANT_COUNT, Grid
 from rookfl.core.tensor_roles import resolve_roles
-from rookfl.protocol.encodings import encode_blocks, find_exact_tensors, select_quantized_tensors
+from rookfl.protocol.encodings import (
+    encode_blocks,
+    find_exact_tensors,
+    select_copy_metadata,
+    select_quantized_tensors,
+)
 from rookfl.system.jit.lazy_numba import njit
 from rookfl.tensors import FloatVector, get_metadata, get_schema, is_float_tensor, view_tensors
 from rookfl.tensors.quantization import BLOCK_SIZE, SCALE_BYTES, Blocks, get_blocks_shape
@@ -41,7 +46,7 @@ class ModelStep:
         """`lookahead` is the model's `VersionRecord.copy_lookahead`."""
         # During a rolling upgrade, a job of format 6 needs the bytes that its assignments name.
         self._lookahead, self._keeps_zeros = lookahead, config.format_version > 6
-        self._model = view_tensors(content)
+        self._model, self._metadata = view_tensors(content), select_copy_metadata(config, content)
         roles = resolve_roles(config, self._model, get_metadata(content))
         exact_tensors = find_exact_tensors(config, self._model, roles, is_download=True)
         self._shapes = select_quantized_tensors(get_schema(self._model), exact_tensors)
@@ -81,7 +86,7 @@ class ModelStep:
                 step = values.astype(float) - self._parent[name].reshape(values.shape)
                 values = np.clip(values + grid.extrapolation * step, -_MAX_FLOAT, _MAX_FLOAT)
             stored_tensors[name] = _round_values(np.asarray(values, np.float32), spacing)
-        return encode_blocks(stored_tensors, "int8", self._shapes)
+        return encode_blocks(stored_tensors, "int8", self._shapes, self._metadata)
 
     def _quantize_tensor(self, name: str, grid: Grid) -> Blocks:
         values = self._model[name].ravel()

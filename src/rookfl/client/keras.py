@@ -1,19 +1,23 @@
 """Conversion between a Keras 3 model and a job's tensors. `rookfl.client` does not import it."""
 
+import json
 import re
 import reprlib
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 import keras
 import numpy as np
 from numpy.typing import NDArray
 
+from rookfl.client.keras_graphs import identify_layers
 from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
 from rookfl.tensors import Tensors, encode_tensors
 from rookfl.tensors.control_variates import split_controls
+from rookfl.tensors.layer_names import LAYER_NAMES_KEY, get_layer_names
 from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role
 
 # `Bidirectional` puts this before the name of its layer.
@@ -23,6 +27,9 @@ _DIRECTION_PATTERN = "(?:forward|backward)_"
 _TRACKING_ATTRIBUTES = frozenset(
     ("_layers", "_modules", "_torch_params", "_trainable_variables", "_non_trainable_variables")
 )
+
+# By network, the result of `_match_names` in the last `load_weights`.
+_loaded_names = WeakKeyDictionary[keras.Layer, dict[str, str]]()
 
 _formatter = reprlib.Repr()
 _formatter.maxstring = 200
@@ -35,7 +42,7 @@ class _Weight(NamedTuple):
 
 
 class _Alias(NamedTuple):
-    """The name of a layer or variable by its attribute, such as `dense.query` for `dense_1`."""
+    """A layer's or variable's name by its attribute or graph: `dense.query` for `dense_1`."""
 
     name: str
     # Whether a sibling of its class has equal shapes, so that a swap would raise no error.
@@ -44,9 +51,7 @@ class _Alias(NamedTuple):
 
 def get_roles(network: keras.Layer) -> Roles:
     """Return the role of each weight, under its name in the job's model."""
-    weights = _index_weights(network)
-    saved_names = _get_saved_names(network, weights)
-    return {saved_names[name]: role for name, role in _infer_roles(weights).items()}
+    return _infer_roles(_index_weights(network))
 
 
 def _infer_roles(weights: dict[str, _Weight]) -> Roles:
@@ -73,12 +78,11 @@ def save_weights(network: keras.Layer, path: str | Path, *, include_frozen: bool
     roles = {
         n: role for n, role in get_roles(network).items() if include_frozen or role != "frozen"
     }
-    arrays = {
-        saved_name: _convert_to_array(weights[name].variable)
-        for name, saved_name in _get_saved_names(network, weights).items()
-        if saved_name in roles
-    }
-    Path(path).write_bytes(encode_tensors(arrays, encode_roles(roles)))
+    arrays = {name: _convert_to_array(weights[name].variable) for name in roles}
+    metadata = encode_roles(roles)
+    if layer_names := _create_layer_names(network, roles):
+        metadata[LAYER_NAMES_KEY] = json.dumps(layer_names, separators=(",", ":"))
+    Path(path).write_bytes(encode_tensors(arrays, metadata))
 
 
 def load_weights(network: keras.Layer, model: Tensors) -> None:
@@ -91,8 +95,10 @@ def load_weights(network: keras.Layer, model: Tensors) -> None:
     if missing_names or unknown_names:
         raise ValueError(
             f"the job's model lacks the network's weights {_formatter.repr(missing_names)} "
-            f"and has the unknown tensors {_formatter.repr(unknown_names)}"
+            f"and has the unknown tensors {_formatter.repr(unknown_names)}; an unnamed layer "
+            "must keep its attribute, or its connections in a functional model"
         )
+    _loaded_names[network] = names
     for name, array in model.items():
         variable = weights[name].variable
         if array.shape != tuple(variable.shape):
@@ -113,7 +119,8 @@ def create_result(
 ) -> TrainingResult:
     """Return the change of `network` since `load_weights(network, model)`."""
     weights, delta = _index_weights(network), {}
-    names = _match_names(network, model, weights)
+    # A copy of the arrays has no layer names.
+    names = _match_names(network, model, weights) | _loaded_names.get(network, {})
     for name, array in model.items():
         variable = weights[names[name]].variable
         if variable.dtype == "bfloat16":
@@ -165,25 +172,25 @@ def _iterate_contained_tensors(value: object, visited_ids: set[int]) -> Iterator
             yield from _iterate_contained_tensors(item, visited_ids)
 
 
-def _get_saved_names(network: keras.Layer, names: Iterable[str]) -> dict[str, str]:
-    """Return the name in a new file, by the name in `_index_weights`."""
+def _create_layer_names(network: keras.Layer, names: Iterable[str]) -> dict[str, str]:
+    """Return the name with aliases for each of `names` that another order would swap."""
     aliases = {path: alias.name for path, alias in _iterate_aliases(network) if alias.is_required}
     saved_names = {}
     for name in names:
         path = tuple(name.split("/"))
         saved_names[name] = "/".join(aliases.get(path[:n], part) for n, part in enumerate(path, 1))
-    return saved_names
+    return {name: alias for name, alias in saved_names.items() if alias != name}
 
 
 def _match_names(
     network: keras.Layer, model: Tensors, weights: dict[str, _Weight]
 ) -> dict[str, str]:
-    """Return the name in `_index_weights`, by the name in `model`, which may have any alias."""
+    """Return the name in `_index_weights`, by the name in `model`."""
     paths = {(*path[:-1], alias.name): path for path, alias in _iterate_aliases(network)}
-    names = {}
+    names, layer_names = {}, json.loads(get_layer_names(model))
     for name in model:
         path: tuple[str, ...] = ()
-        for part in name.split("/"):
+        for part in layer_names.get(name, name).split("/"):
             path = paths.get((*path, part), (*path, part))
         names[name] = _match_name("/".join(path), weights)
     return names
@@ -192,30 +199,31 @@ def _match_names(
 def _iterate_aliases(
     layer: keras.Layer, prefix: tuple[str, ...] = ()
 ) -> Iterator[tuple[tuple[str, ...], _Alias]]:
-    """Yield those of the children with a default name, whose number follows the assignments."""
+    """Yield those of the children, whose numbers follow the assignments or a graph's traversal."""
     sublayers = dict(_iterate_sublayers(layer))
     for name, sublayer in sublayers.items():
         yield from _iterate_aliases(sublayer, (*prefix, name))
-    # No app's assignments decide the order in these.
-    if type(layer).__module__.startswith("keras.") or isinstance(
-        layer, keras.Sequential | keras.Function
-    ):
+    if isinstance(layer, keras.Function):
+        suffixes = identify_layers(layer)
+    elif type(layer).__module__.startswith("keras.") or isinstance(layer, keras.Sequential):
+        # No app's assignments decide the order in these.
         return
-    fields = vars(layer) | vars(layer).get("_modules", {})
-    fields = {name: value for name, value in fields.items() if name not in _TRACKING_ATTRIBUTES}
-    attributes = {key: name for name, key in sorted(_iterate_attributes(fields), reverse=True)}
+    else:
+        fields = vars(layer) | vars(layer).get("_modules", {})
+        fields = {name: value for name, value in fields.items() if name not in _TRACKING_ATTRIBUTES}
+        suffixes = {key: name for name, key in sorted(_iterate_attributes(fields), reverse=True)}
     variables = dict(_assign_names(layer._trainable_variables + layer._non_trainable_variables))
-    children = {name: x for name, x in (variables | sublayers).items() if _get_default_stem(x)}
+    children = variables | sublayers
+    stems = {name: _get_default_stem(child) or child.name for name, child in children.items()}
     layouts = Counter(
-        (_get_default_stem(child), *(tuple(variable.shape) for variable in child_variables))
-        for child in children.values()
+        (stems[name], *(tuple(variable.shape) for variable in child_variables))
+        for name, child in children.items()
         if (child_variables := child.weights if isinstance(child, keras.Layer) else [child])
     )
     ambiguous_stems = {layout[0] for layout, count in layouts.items() if count > 1}
     for name, child in children.items():
-        if attribute := attributes.get(id(child)):
-            stem = _get_default_stem(child)
-            yield (*prefix, name), _Alias(stem + attribute, stem in ambiguous_stems)
+        if suffix := suffixes.get(id(child)):
+            yield (*prefix, name), _Alias(stems[name] + suffix, stems[name] in ambiguous_stems)
 
 
 def _iterate_attributes(

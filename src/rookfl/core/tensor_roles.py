@@ -11,7 +11,7 @@ import numpy as np
 
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.upgraded_jobs import has_stored_default_patterns, select_role_inference
-from rookfl.core.tensor_ties import check_ties
+from rookfl.core.tensor_ties import check_ties, list_untied_aliases
 from rookfl.tensors import (
     InvalidModelError,
     Metadata,
@@ -109,6 +109,11 @@ def check_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
 def check_changed_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
     """Like `check_roles`. `averaged_tensors` may list the spellings of several frameworks."""
     check_roles(config, model, metadata)
+    for name in list_untied_aliases(config, metadata, resolve_roles(config, model, metadata)):
+        raise InvalidModelError(
+            f"tensor {name!r} shares the memory of another, and the noise of a private job would "
+            "separate them; list both in tied_tensors, or create a new job, which stores them once"
+        )
     patterns = config.averaged_tensors
     if (
         not has_stored_default_patterns(config)

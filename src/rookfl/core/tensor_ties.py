@@ -8,18 +8,21 @@ import json
 from collections import Counter
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.core.config import JobConfig
 from rookfl.tensors import InvalidModelError, Metadata, Tensors, matches_any_pattern
-from rookfl.tensors.role_inference import Roles, decode_roles
+from rookfl.tensors.role_inference import Roles, decode_roles, encode_roles
 
 # Each group has the names of one weight, in ascending order.
 TiedGroups = tuple[tuple[str, ...], ...]
 
 TIE_SETTINGS = ("tied_tensors", "distinct_tensors")
 
+# The metadata key of a JSON object from a tensor's name to that of the tensor with its memory.
+_ALIASES_KEY = "rookfl.aliases.v1"
 _FINGERPRINT_STRIDE = 251
 _MAX_LISTED_GROUP_COUNT = 20
 
@@ -44,6 +47,40 @@ def list_tied_groups(config: JobConfig, roles: Roles, inferred: TiedGroups = ())
     return tuple(group for group in groups if len(group) > 1)
 
 
+def encode_aliases(owners: dict[str, str]) -> Metadata:
+    """Return the metadata that records which tensors are views of which."""
+    return {_ALIASES_KEY: json.dumps(owners, sort_keys=True)} if owners else {}
+
+
+def list_untied_aliases(config: JobConfig, metadata: Metadata, roles: Roles) -> list[str]:
+    """Return the recorded views that a private job's noise would separate from their owners."""
+    if not config.privacy:
+        return []
+    try:
+        owners = msgspec.json.decode(metadata.get(_ALIASES_KEY, "{}"), type=dict[str, str])
+    except msgspec.DecodeError as error:
+        raise InvalidModelError(
+            f"the model's metadata {_ALIASES_KEY} is invalid: {error}"
+        ) from None
+    return [
+        name
+        for name, owner in owners.items()
+        if roles.get(name) == roles.get(owner) == "trained"
+        and not any(name in group and owner in group for group in config.tied_tensors)
+    ]
+
+
+def remove_untied_aliases(
+    config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles
+) -> tuple[Tensors, Metadata]:
+    """Return a model that has each shared weight once. An adapter loads it into every view."""
+    if not (names := set(list_untied_aliases(config, metadata, roles))):
+        return model, metadata
+    recorded = {name: role for name, role in decode_roles(metadata).items() if name not in names}
+    kept = {name: tensor for name, tensor in model.items() if name not in names}
+    return kept, {**metadata, **encode_roles(recorded)}
+
+
 def check_ties(config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles) -> None:
     """Raise `InvalidModelError` for a tie that cannot hold, or that a private job must declare."""
     tied_counts = Counter(name for group in config.tied_tensors for name in group)
@@ -60,7 +97,7 @@ def check_ties(config: JobConfig, model: Tensors, metadata: Metadata, roles: Rol
                 )
     if not config.privacy:
         return
-    # `save_module` writes both keys, and stores a tied weight once.
+    # `save_module` writes both keys, and stores a tied weight once or records its aliases.
     declared = {*tied_counts, *(decode_roles(metadata) if metadata.get("format") == "pt" else ())}
     declared.update(config.distinct_tensors)
     undeclared = [

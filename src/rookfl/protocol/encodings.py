@@ -13,16 +13,19 @@ from rookfl.core.tensor_roles import decode_model
 from rookfl.tensors import (
     METADATA_FIELD,
     QUANTIZATION_KEY,
+    Metadata,
     Schema,
     Tensors,
     decode_tensors,
     encode_tensors,
     get_header,
+    get_metadata,
     get_schema,
     is_float_tensor,
     view_tensors,
 )
 from rookfl.tensors.control_variates import is_control
+from rookfl.tensors.layer_names import LAYER_NAMES_KEY, record_layer_names
 from rookfl.tensors.quantization import (
     dequantize_values,
     get_blocks_shape,
@@ -35,6 +38,8 @@ from rookfl.tensors.sampling import allocate_sample_sizes, decode_sample, encode
 # A smaller tensor, such as a bias or a normalization gain, would save too few bytes.
 _MIN_QUANTIZED_SIZE = 1024
 _FINGERPRINT_STRIDE = 251
+# The nodes of an earlier format must derive equal copies, and omit `LAYER_NAMES_KEY`.
+_MIN_LAYER_NAMES_FORMAT = 7
 
 
 class Quantization(Struct, frozen=True, omit_defaults=True):
@@ -74,7 +79,15 @@ def encode_model_copy(config: JobConfig, content: bytes) -> bytes | None:
     exact_tensors = find_exact_tensors(config, model, roles, is_download=True)
     if not select_quantized_tensors(get_schema(model), exact_tensors):
         return None
-    return encode_quantized(model, config.download_encoding, exact_tensors)
+    metadata = select_copy_metadata(config, content)
+    return encode_quantized(model, config.download_encoding, exact_tensors, metadata=metadata)
+
+
+def select_copy_metadata(config: JobConfig, content: bytes) -> Metadata:
+    """Return the metadata of the model `content` that a device needs in a copy."""
+    text = get_metadata(content).get(LAYER_NAMES_KEY)
+    is_kept = config.format_version >= _MIN_LAYER_NAMES_FORMAT
+    return {LAYER_NAMES_KEY: text} if text and is_kept else {}
 
 
 def estimate_transfer_sizes(config: JobConfig, content: bytes) -> tuple[int, int, int]:
@@ -116,12 +129,13 @@ def encode_quantized(
     exact_tensors: Collection[str] = (),
     generator: np.random.Generator | None = None,
     row_fraction: float = 1.0,
+    metadata: Metadata | None = None,
 ) -> bytes:
     """Encode a delta with a `generator`, and a model without one, which is deterministic."""
     schema = {name: tensor.shape for name, tensor in tensors.items() if is_float_tensor(tensor)}
     shapes = select_quantized_tensors(schema, exact_tensors)
     if encoding == "float32" or not shapes:
-        return encode_tensors(tensors)
+        return encode_tensors(tensors, metadata)
     stored_tensors = dict(tensors)
     sizes = allocate_sample_sizes(shapes, encoding, row_fraction)
     # Tied tensors have equal deltas, and stay equal only if those are sampled and rounded equally.
@@ -132,16 +146,16 @@ def encode_quantized(
             stored_tensors[name] = encode_sample(tensors[name], encoding, sizes[name], generator)
         else:
             stored_tensors[name] = quantize_values(tensors[name].ravel(), encoding, generator)
-    return encode_blocks(stored_tensors, encoding, shapes)
+    return encode_blocks(stored_tensors, encoding, shapes, metadata)
 
 
-def encode_blocks(stored_tensors: Tensors, encoding: Encoding, shapes: Schema) -> bytes:
+def encode_blocks(
+    stored_tensors: Tensors, encoding: Encoding, shapes: Schema, metadata: Metadata | None = None
+) -> bytes:
     """Encode a file in which each tensor of `shapes` has been replaced by blocks or a sample."""
     sampled = tuple(name for name in shapes if stored_tensors[name].ndim == 1)
-    metadata = {
-        QUANTIZATION_KEY: msgspec.json.encode(Quantization(encoding, shapes, sampled)).decode()
-    }
-    return encode_tensors(stored_tensors, metadata)
+    text = msgspec.json.encode(Quantization(encoding, shapes, sampled)).decode()
+    return encode_tensors(stored_tensors, {**(metadata or {}), QUANTIZATION_KEY: text})
 
 
 def _find_tied_names(tensors: Tensors, shapes: Schema) -> dict[str, str]:
@@ -160,7 +174,9 @@ def _find_tied_names(tensors: Tensors, shapes: Schema) -> dict[str, str]:
 
 def decode_quantized(content: bytes) -> Tensors:
     """Return the tensors of a trusted file in any encoding."""
-    return _dequantize_tensors(decode_tensors(content), content)
+    tensors = _dequantize_tensors(decode_tensors(content), content)
+    record_layer_names(tensors, get_metadata(content))
+    return tensors
 
 
 def view_quantized(content: bytes) -> Tensors:

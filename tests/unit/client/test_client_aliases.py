@@ -3,14 +3,17 @@
 import numpy as np
 import pytest
 import torch
+from msgspec import convert, structs
 from torch import nn
 from torch.ao import quantization
 
 from rookfl.client.pytorch import create_result, load_module, save_module
 from rookfl.core.config import JobConfig
-from rookfl.core.tensor_roles import check_roles
+from rookfl.core.tensor_roles import check_changed_roles, check_roles
+from rookfl.core.versions.publication import create_initial_version
 from rookfl.tensors import InvalidModelError, decode_tensors, get_metadata
 
+PRIVATE_CONFIG = convert({"privacy": {"epsilon": 8.0, "delta": 1e-6, "round_count": 10}}, JobConfig)
 VIEWS = {
     "equal": lambda x: x,
     "transposed": lambda x: x.T,
@@ -29,10 +32,35 @@ def export_module(module, directory):
     return decode_tensors((directory / "model").read_bytes())
 
 
+def create_initial_model(config, module, directory):
+    model = export_module(module, directory)
+    metadata = get_metadata((directory / "model").read_bytes())
+    publication = create_initial_version("job", config, model, metadata)
+    content = publication.blobs[publication.record.model_digest]
+    return decode_tensors(content), get_metadata(content)
+
+
+def test_private_job_keeps_declared_aliases_and_their_declaration(tmp_path):
+    config = structs.replace(PRIVATE_CONFIG, tied_tensors=(("0", "1"),))
+    model, metadata = create_initial_model(config, create_module(*[torch.rand(3)] * 2), tmp_path)
+    assert list(model) == ["0", "1"]
+    with pytest.raises(InvalidModelError, match="'1' shares the memory"):
+        check_changed_roles(PRIVATE_CONFIG, model, metadata)
+
+
+def test_trained_name_is_loaded_instead_of_its_buffer():
+    module = create_module(torch.zeros(3))
+    module.register_buffer("copy", module[0].data)
+    load_module(module, {"0": np.ones(3, np.float32), "copy": np.zeros(3, np.float32)})
+    assert module[0].tolist() == [1, 1, 1]
+
+
 @pytest.mark.parametrize("create_view", VIEWS.values(), ids=VIEWS)
-def test_shared_memory_is_stored_once(create_view, tmp_path):
+def test_private_job_stores_shared_memory_once(create_view, tmp_path):
     source, target = torch.arange(12.0).reshape(3, 4), torch.zeros(3, 4)
-    model = export_module(create_module(source, create_view(source)), tmp_path)
+    module = create_module(source, create_view(source))
+    assert list(create_initial_model(JobConfig(), module, tmp_path)[0]) == ["0", "1"]
+    model, _ = create_initial_model(PRIVATE_CONFIG, module, tmp_path)
     assert list(model) == ["0"]
     load_module(module := create_module(target, create_view(target)), model)
     assert torch.equal(module[1], create_view(source))

@@ -2,7 +2,8 @@ import os
 
 import numpy as np
 import pytest
-from safetensors.numpy import load_file
+
+from rookfl.protocol.encodings import decode_quantized
 
 os.environ["KERAS_BACKEND"] = "torch"
 
@@ -26,7 +27,7 @@ def adapter():
 def export_weights(adapter, tmp_path):
     def save_and_load(network, **options):
         adapter.save_weights(network, tmp_path / "model", **options)
-        return load_file(tmp_path / "model")
+        return decode_quantized((tmp_path / "model").read_bytes())
 
     return save_and_load
 

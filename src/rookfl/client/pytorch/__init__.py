@@ -15,6 +15,7 @@ from rookfl.client.pytorch.names import match_names
 from rookfl.client.pytorch.proximal import discard_term, is_term_lost, set_term
 from rookfl.client.tied_copies import record_base_names
 from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
+from rookfl.core.tensor_ties import encode_aliases
 from rookfl.tensors import Metadata, Tensors, encode_tensors
 from rookfl.tensors.control_variates import split_controls
 from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role, is_statistic
@@ -78,14 +79,19 @@ def encode_module(
             roles[name] = "averaged"
     # An adapter's constants can be random, so a device could not create them.
     constant_ids = _find_adapter_constants(module)
+    first_names = {id(tensor): name for name, tensor in reversed(state.items())}
+    owners = find_owners(state)
+    # An app of release 0.6.0 needs each name that is not frozen, even if it has another's memory.
     names = [
         name
-        for name in dict.fromkeys(find_owners(state).values())
-        if roles[name] != "frozen" or id(state[name]) in constant_ids or is_frozen_included(name)
+        for tensor_id, name in first_names.items()
+        if roles[name] != "frozen"
+        or (owners[name] == name and (tensor_id in constant_ids or is_frozen_included(name)))
     ]
+    alias_metadata = encode_aliases({name: owners[name] for name in names if owners[name] != name})
     arrays = {name: _convert_to_array(state[name]) for name in names}
     role_metadata = encode_roles({name: roles[name] for name in names})
-    return encode_tensors(arrays, {"format": "pt", **role_metadata, **metadata})
+    return encode_tensors(arrays, {"format": "pt", **role_metadata, **alias_metadata, **metadata})
 
 
 def load_module(
@@ -204,10 +210,12 @@ def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.T
 def _select_loaded_names(targets: dict[str, torch.Tensor]) -> dict[str, str]:
     """Return the name that each of `targets` is loaded from.
 
-    The copies of a tied weight can differ. The last whole one is loaded, as by `load_state_dict`.
+    The copies of a tied weight can differ. The last whole one is loaded, as by `load_state_dict`,
+    but never a buffer or a frozen copy instead of a trained one.
     """
     owners = find_owners(targets)
-    last_names = {o: n for n, o in owners.items() if targets[n].numel() == targets[o].numel()}
+    kinds = {name: (tensor.numel(), tensor.requires_grad) for name, tensor in targets.items()}
+    last_names = {owner: name for name, owner in owners.items() if kinds[name] == kinds[owner]}
     return {name: last_names[owner] for name, owner in owners.items()}
 
 

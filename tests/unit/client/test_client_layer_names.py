@@ -1,0 +1,124 @@
+"""A file identifies its Keras layers, and apps of release 0.6.0 load the new adapters' files."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from rookfl.copies import ModelStep
+from rookfl.core.config import JobConfig
+from rookfl.core.rounds.downloads import Grid
+from rookfl.protocol.encodings import decode_quantized, encode_model_copy
+from rookfl.tensors import decode_tensors, get_metadata
+from rookfl.tensors.layer_names import LAYER_NAMES_KEY
+from testkit.known_bugs import expect_bug, mark_known_bug
+from testkit.releases import RELEASE_COMMITS, create_release_prefix
+
+os.environ["KERAS_BACKEND"] = "torch"
+
+INPUTS = list(np.random.default_rng(0).normal(size=(2, 5, 32)).astype(np.float32))
+APP = """
+import sys, keras, numpy, torch
+from safetensors.numpy import load_file
+from rookfl.client import keras as keras_adapter, pytorch
+
+class Towers(keras.Model):
+    def __init__(self):
+        super().__init__()
+        self.user, self.item = keras.layers.Dense(4), keras.layers.Dense(4)
+    def call(self, values):
+        return self.user(values) - self.item(values)
+
+values = torch.rand(3, 4)
+module = torch.nn.ParameterList(map(torch.nn.Parameter, [values, values, values.T, values[1:]]))
+module.register_buffer("copy", values)
+outputs = (network := Towers())(inputs := numpy.ones((1, 4)))
+if sys.argv[1] == "save":
+    keras_adapter.save_weights(network, "keras")
+    pytorch.save_module(module, "pytorch")
+    torch.save([outputs, values], "expected")
+else:
+    keras_adapter.load_weights(network, model := load_file("keras"))
+    assert keras_adapter.create_result(network, model, 1).tensors.keys() == model.keys()
+    pytorch.load_module(module, model := load_file("pytorch"))
+    assert pytorch.create_result(module, model, 1).tensors.keys() == model.keys()
+    assert all(map(torch.equal, [network(inputs), values], torch.load("expected")))
+"""
+
+
+def test_installed_app_loads_new_files(tmp_path):
+    for prefix, mode in ([], "save"), (create_release_prefix(RELEASE_COMMITS[6]), "load"):
+        subprocess.run([*prefix, sys.executable, "-c", APP, mode], cwd=tmp_path, check=True)
+
+
+def create_network(form, is_swapped=False, has_dropout=False):
+    import keras
+
+    layers = keras.layers
+    user, item = inputs = [keras.Input([32], name="user"), keras.Input([32], name="item")]
+    first, second = layers.Dense(32), layers.Dense(32, "tanh" if form == "option" else None)
+    branches = {
+        "inputs": lambda: [first(user), second(item)],
+        "option": lambda: [first(user), second(user)],
+        "uses": lambda: [layers.ReLU()(first(user)), second(user)],
+        "constants": lambda: [first(user) * 2, second(user) * 3],
+        "symmetric": lambda: [layers.Dense(32)(x(user)) for x in (first, second)],
+    }[form]()
+    if has_dropout:
+        branches[0] = layers.Dropout(0.5)(branches[0])
+    left, right = branches[::-1] if is_swapped else branches
+    return keras.Model(inputs, layers.Add()([item, left * right]))
+
+
+def save_network(network, directory):
+    from rookfl.client.keras import save_weights
+
+    save_weights(network, directory / "model")
+    return (directory / "model").read_bytes()
+
+
+def compute_error(network, model, expected_network):
+    from rookfl.client.keras import load_weights
+
+    load_weights(network, model)
+    actual, expected = (x.predict_on_batch(INPUTS) for x in (network, expected_network))
+    return np.abs(actual - expected).max() / np.abs(expected).max()
+
+
+@pytest.mark.parametrize("has_dropout", [False, True])
+@pytest.mark.parametrize("form", ["inputs", "option", "uses", "constants", "symmetric"])
+def test_order_of_operands_does_not_swap_weights(form, has_dropout, tmp_path):
+    from rookfl.client.keras import create_result
+
+    model = decode_quantized(save_network(saved := create_network(form), tmp_path))
+    network = create_network(form, is_swapped=True, has_dropout=has_dropout)
+    assert compute_error(network, model, saved) < 1e-5
+    delta = create_result(network, {name: x.copy() for name, x in model.items()}, 1).tensors
+    assert not any(x.any() for x in delta.values())
+
+
+def test_other_connections_are_refused(tmp_path):
+    model = decode_quantized(save_network(saved := create_network("inputs"), tmp_path))
+    with pytest.raises(ValueError, match="its connections"):
+        compute_error(create_network("uses"), model, saved)
+
+
+def test_quantized_copies_identify_the_layers(tmp_path):
+    content = save_network(saved := create_network("inputs"), tmp_path)
+    config = JobConfig(download_encoding="int8")
+    coarse_copy = ModelStep(config, content, content).encode_copy(Grid(1.0))
+    for copy in encode_model_copy(config, content), coarse_copy:
+        assert compute_error(create_network("inputs", True), decode_quantized(copy), saved) < 0.1
+    old_config = structs.replace(config, format_version=6)
+    assert LAYER_NAMES_KEY not in get_metadata(encode_model_copy(old_config, content))
+
+
+@mark_known_bug("keras-operand-order-swaps-weights")
+def test_tensors_without_metadata_do_not_swap(tmp_path):
+    model = decode_tensors(save_network(saved := create_network("inputs"), tmp_path))
+    error = compute_error(create_network("inputs", is_swapped=True), model, saved)
+    with expect_bug():
+        assert error < 1e-5
