@@ -27,7 +27,8 @@ With 16, the minimum was at most 29 Q3 in 40 rounds of four language models, so 
 In a job whose norms have fallen a hundredfold, a 100-fold fault is below that minimum. On most devices it then set the quartiles, and counted in full from its second round.
 So a quarter or more of the updates above the limit without its minimum still count as [a broken build](broken-builds.md), and are clipped.
 The minimum at first ignored a change of `[training]`. A tester (a model) then lowered the rate tenfold, after which a 100-fold fault passed. It now follows the change of Q3 across that round.
-It also had the cube of the first round's spread, so a fault in over a quarter of that round disabled the test for good. It is now 16 × min(Q3, 3 Q1).
+It also had the cube of the first round's spread, so a fault in over a quarter of that round disabled the test for good. 16 × min(Q3, 3 Q1) fixed that, but lost a minority of 0.5% in one of four runs from the optimum.
+The spread now comes from the narrower half of the quartiles' range, since a fault's gap lies in only one of them.
 
 **The fifth row failed two tests of faulty devices.** After a round without large updates, its clip norm is the `norm` limit, so a sudden fault counts in full once.
 The chosen rule raises the clip norm only after it has seen a large update, and lets the margin decay by a tenth per round. In a language model the clip norm is 1.5 to 1.7 times the 90th percentile.

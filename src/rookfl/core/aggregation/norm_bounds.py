@@ -17,8 +17,6 @@ from rookfl.core.records.outliers import OutlierLimits
 
 # A job's norm limit stays above this multiple of its first round's third quartile.
 _INITIAL_NORM_RATIO = 16.0
-# That quartile counts as at most this multiple of the first one.
-_MAX_INITIAL_SPREAD = 3.0
 # Per round. A small minority is absent from some rounds.
 _MARGIN_DECAY = 0.9
 # Of the clip norm over the largest ordinary norm. The sum loses at most 10 bits of precision.
@@ -52,8 +50,11 @@ def advance_norm_bounds(
 
 def _compute_min_norm_limit(norms: Iterable[float]) -> float:
     """A fault in up to three quarters of the first round's updates must not set it for good."""
-    low_norm, high_norm = compute_quantiles(norms, 0.25, 0.75)
-    return _INITIAL_NORM_RATIO * min(high_norm, _MAX_INITIAL_SPREAD * low_norm)
+    low_norm, median, high_norm = compute_quantiles(norms, 0.25, 0.5, 0.75)
+    # The gap between faulty and correct updates widens only one half of the quartiles' range.
+    ratio = min(median / low_norm, high_norm / median)
+    spread = ratio * ratio
+    return low_norm * spread * max(_INITIAL_NORM_RATIO, spread * spread * spread)
 
 
 def rescale_norm_bounds(
