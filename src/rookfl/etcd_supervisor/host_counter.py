@@ -4,10 +4,9 @@ It outlives the process, and the reversal of a volume does not change it. All me
 """
 
 import contextlib
+import hashlib
 import os
 from pathlib import Path
-
-from rookfl.tensors import compute_digest
 
 _MEMORY_DIRECTORY = Path("/dev/shm")
 _FILE_PREFIX = "rookfl-counter-"
@@ -18,7 +17,8 @@ class HostCounter:
     def __init__(self, node_name: str, data_directory: Path) -> None:
         # It follows the counter in the file.
         self._owner_path = os.fsencode(data_directory.resolve() / node_name)
-        self.path = _MEMORY_DIRECTORY / f"{_FILE_PREFIX}{compute_digest(self._owner_path)[:32]}"
+        digest = hashlib.sha256(self._owner_path).hexdigest()
+        self.path = _MEMORY_DIRECTORY / f"{_FILE_PREFIX}{digest[:32]}"
 
     def read_value(self) -> int | None:
         """Return None if this host has no counter, as after a reboot or in a new container."""
