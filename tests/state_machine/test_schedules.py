@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 
 from rookfl.aggregator.shards.shard import Shard
+from rookfl.core.versions.verification import VerificationError
 from rookfl.storage.state.view import ClusterView
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import Environment
@@ -86,6 +87,7 @@ async def _read_cached_snapshot(view, read=ClusterView.read):
 )
 def test_schedules_detect_defect(monkeypatch, defect):
     monkeypatch.setattr(*defect)
-    with pytest.raises(AssertionError):
+    # The history's check reports a wrong version through `verify_version`.
+    with pytest.raises((AssertionError, VerificationError)):
         for seed in range(SCHEDULE_COUNT):
             run_schedule(seed)

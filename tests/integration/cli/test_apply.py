@@ -158,7 +158,9 @@ async def test_job_starts_from_a_version_that_the_same_file_prunes(portfolio, tr
         "@old": table | {"targeting": table["targeting"] | arms[0]},
         "@trial": trial | {"targeting": table["targeting"] | arms[1]},
     }
-    steps = json.loads(await portfolio.apply_text(tomli_w.dumps({"jobs": jobs}), "--json"))
+    # A warning of a full disk may follow.
+    output = await portfolio.apply_text(tomli_w.dumps({"jobs": jobs}), "--json")
+    steps = json.loads(output.splitlines()[0])
     assert [(step["job_id"], *step["changes"]) for step in steps] == [
         ("old", "targeting"),
         ("trial",),

@@ -132,7 +132,11 @@ async def test_finished_private_job_invites_no_device_that_has_trained(job, is_e
     trained = []
     for version in 1, 2:
         await run_round(job.devices, [0] * 4)
-        await job.wait_for_values(version)
+        if is_erased:
+            # The erasure of the sum may precede a verification.
+            await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
+        else:
+            await job.wait_for_values(version)
         trained += job.devices
         job.replace_devices()
     if is_erased:

@@ -60,6 +60,8 @@ def test_lstm_beats_word_frequencies_with_default_learning_settings(
     script = Path(sys.executable).with_name("rookfl")
     run_command(script, *f"{sweep} {options} --output-directory sweep".split())
     run_rookfl("apply sweep/winner.toml")
+    # The winner has the sweep's 3 versions, and job.toml has 20.
+    run_rookfl("job update lstm --set max_version=20")
     run_rookfl("simulate scenario.toml --job-id lstm --train next_word:train_phone --processes 2")
     run_rookfl("verify lstm")
     run_rookfl("job fetch lstm -o trained")

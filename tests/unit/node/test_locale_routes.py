@@ -7,6 +7,7 @@ import pytest
 from rookfl.coordinator.leader.fleet_groups import describe_fleet
 from rookfl.core.config import JobConfig, TargetingConfig
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.quality import OTHER_ROUTE_CAUSE
 from rookfl.core.rounds.transitions import create_job
 from rookfl.node.routing import JobRouter
 from rookfl.protocol.device import CheckIn
@@ -56,6 +57,12 @@ def test_fleet_of_a_language_omits_the_devices_of_a_region():
         rank: SampledCheckIn(0, False, create_request(locale))
         for rank, locale in enumerate(["en-US", "en-GB", "en-US", "en-GB", "en-AU"])
     }
-    for job_id, expected in {"en": ["en-au", "en-us", "en-us"], "en-gb": ["en-gb"] * 2}.items():
-        devices = describe_fleet(jobs, jobs[job_id], check_ins)
-        assert sorted(device.profile.stratum[:5] for device in devices) == expected
+    # Until "en-gb" has a release, its devices would get that of "en", which cannot invite them.
+    for job_id, expected, expected_omitted in [
+        ("en", ["en-au", "en-us", "en-us"], ["en-gb"] * 2),
+        ("en-gb", ["en-gb"] * 2, []),
+    ]:
+        locales = {None: [], OTHER_ROUTE_CAUSE: []}
+        for device in describe_fleet(jobs, jobs[job_id], check_ins):
+            locales[device.omission_cause].append(device.profile.stratum[:5])
+        assert (sorted(locales[None]), locales[OTHER_ROUTE_CAUSE]) == (expected, expected_omitted)

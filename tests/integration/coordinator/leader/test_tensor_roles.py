@@ -95,7 +95,7 @@ async def test_unfreezing_an_equal_tensor_of_a_private_job_needs_a_declaration(c
 
 
 async def test_statistics_whose_names_exceed_an_etcd_request_are_averaged(create_job):
-    names = [f"{'block.' * 40}{index}.running_var" for index in range(8000)]
+    names = [f"{'block.' * 80}{index}.running_var" for index in range(4000)]
     assert sum(map(len, names)) > 1.5 * 2**20
     job = await create_job(1, 1, dict.fromkeys(names, 1))
     await job.open_round()

@@ -63,7 +63,8 @@ def test_strata_keep_their_shares():
 
 
 def test_metrics_do_not_depend_on_the_classes(fleet):
-    assert fleet.manifest.evaluation["accuracy"].mean == pytest.approx(0.25)
+    """A quarter of the devices report 1, and each of them has four times the examples."""
+    assert fleet.manifest.evaluation["accuracy"].mean == pytest.approx(4 / (4 + 3))
 
 
 def test_limit_holds_whichever_classes_arrive(fleet):
