@@ -213,6 +213,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [remaining-limits](remaining-limits.md): Limits that may have no fix
 - [runs-after-fixes](runs-after-fixes.md): The fault test and the populations on format 5
 - [format-6-runs](format-6-runs.md): Generated cases and the fault test on format 6
+- [format-7-runs](format-7-runs.md): Testers, runs and unverified leads on format 7
 - [faults-found](faults-found.md): Faults that the checks found
 - [ambiguous-input](ambiguous-input.md): Input that was silently misread
 

@@ -1,0 +1,45 @@
+# Testers, runs and unverified leads on format 7
+
+## Testers
+
+Each tester had the code, the promises and the known bugs, and showed every find on separate processes. Each find has a file in `bugs/`.
+
+| Scope | Finds |
+|---|---|
+| Core: rounds, storage and faults | 6 |
+| Clients and connectors | 6 |
+| Operator's tools | 5 |
+| The fixes of releases | 9 |
+| The fixes of backup and restore | 8 |
+| The fixes of storage | 6 |
+| The fixes of learning and input files | 6, of which 3 were regressions |
+| The fixes of leadership and rounds | 2, of which 1 was a regression |
+| The fixes of gates and guards | 8 |
+
+The six testers of changes found 39 bugs, and the three of unchanged code 17. A test that fails without its fix shows only that the reported case is gone.
+No tester has run the fixes of those 39 bugs. The nginx configuration and the key holders' retention of sums were read but not run, and the limit on tensors was neither.
+
+## What the checks do not show
+
+- The fault test's reference optimizer has the product's new rule for vectors, so it is no independent check of that rule.
+- The `partition_clients` fault did not reproduce the bugs for which it was added. Their own tests do.
+- The state machine of backups runs 2 seeds of 25 random steps.
+- Only 4 of the 130 generated cases ran on the new clipping and first steps, and the 8 MB LSTM did not.
+- A tester judged three changed tests weaker: `test_check_has_the_counts_of_the_plain_guard`, the cases of `gate_scores.py`, and the loss in `test_first_step`. The timing bounds of the closing tests are wider since rounds [fail only at their deadline](closing-from-arrivals.md).
+
+## Leads
+
+Testers read these in the code or saw them once, and did not reproduce them. None is known to be a bug.
+
+| Area | Lead |
+|---|---|
+| Storage | A key holder whose `fsync` fails stays ready. `chown` makes its database count as a copy. A coordinator took 54 to 98 s to rejoin. |
+| Leadership | Placement stops while the cluster's leader is alive but unready. An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
+| Rounds | A secure round reopens only for its quorum. `--set cohort_size` lowers an explicit `quorum = 3000`. |
+| Tensors | Constant buffers drift in a secure job. The roles of `get_extra_state` values and of quantized Keras weights are unchecked. |
+| Privacy | Rotating the signing key changes the secret of the noise. |
+| Gates and guards | One device with 10,000 examples dominates its group's mean. The entry job's gate has no evaluators if routes cover the fleet. The guard pauses a job that starts from zeros and has a class of 2%. |
+| Withdrawals | An app that declares nothing can move to another audience's flagged release. Only the client refuses a restore that would undo a withdrawal. |
+| Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. Repeating a 0.6.0 `query create` of heavy hitters returns `job_exists`. |
+| Clients | Kotlin's handling of `-0.0` in `[training]` is unchecked. |
+| Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |
