@@ -19,7 +19,7 @@ One slice below the minimum loses the round. A locale therefore gets its own if 
 A device sends the difference d and the centred sum m of its two values, whose joint norm is at most 1, and their squares for the intervals. Clipping d would lower the noise, but a gate would
 then miss large harm on few devices. The price is that the noise is proportional to the metric's range: the default range of the loss, 0 to 100, is useless with privacy.
 
-Weights must be known before the close, so they are the training's inverse completion rates. The slices are then weighted by their invitations. A round's own dropout within a locale is not corrected.
+Weights must be known before the close, so they are the training's inverse completion rates. The slices are then weighted by their invitations, [without the interrupted reports](bugs/secure-mean-ignores-interruptions.md). A round's own dropout within a locale is not corrected.
 
 A device is in one sum per evaluated model, as in training. Per pair of models would be kinder to small fleets, but two comparisons with one candidate could then be subtracted.
 

@@ -18,6 +18,7 @@ from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.quality.masked_scores import MIN_POOL_SHARE
 from rookfl.core.quality.paired_scores import MIN_RATIO, get_level_offset
+from rookfl.core.quality.scores import widen_range
 from rookfl.core.records.evaluation import POOLED_STRATUM
 from rookfl.core.records.manifest import ClassPlan, LearningState, RoundPlan, StratumPlan
 from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation
@@ -112,9 +113,7 @@ def compute_scored_ranges(
     ranges = dict(config.metrics)
     if evaluation.is_check and config.format_version >= _FIRST_WIDENED_FORMAT:
         for name in config.metric_signs:
-            minimum, maximum = ranges[name]
-            extension = max(maximum - minimum, abs(minimum), abs(maximum))
-            ranges[name] = minimum - extension, maximum + extension
+            ranges[name] = widen_range(*ranges[name])
     return ranges
 
 

@@ -163,20 +163,32 @@ def list_score_shortages(
     An app that crashes or aborts on the candidate reports nothing.
     """
     groups: dict[str, GroupCounts] = {}
+    completed_counts: dict[str, int] = {}
     # An older app may lack a metric, so a group is represented by the one that it reports most.
     for scores in metrics:
         for name, counts in scores.counts.items():
             groups[name] = max(groups.get(name, counts), counts, key=lambda c: c.scored_count)
+            completed_count = counts.scored_count - _count_interrupted_devices(counts)
+            completed_counts[name] = max(completed_counts.get(name, 0), completed_count)
     shortages = []
     for name, counts in groups.items():
         overall = groups[ALL_DEVICES]
         expected_count = overall.scored_count * counts.invited_count / overall.invited_count
         has_no_mean = counts.scored_count < min_scored_count
         is_rare = counts.scored_count < _MIN_RELATIVE_COMPLETION_RATE * expected_count
-        if counts.invited_count >= min_size and (has_no_mean or is_rare):
+        share = counts.invited_count / overall.invited_count
+        min_completed_count = _MIN_RELATIVE_COMPLETION_RATE * share * completed_counts[ALL_DEVICES]
+        if counts.invited_count < min_size:
+            continue
+        if has_no_mean or is_rare:
             shortages.append(
                 f"only {counts.scored_count} of {counts.invited_count} invited devices with "
                 f"{name} scored the candidate"
+            )
+        elif completed_counts[name] < min_completed_count:
+            shortages.append(
+                f"only {completed_counts[name]} of {counts.invited_count} invited devices with "
+                f"{name} scored both models"
             )
     return shortages
 
@@ -271,9 +283,13 @@ def _compute_min_size(share: float, invited_count: int) -> float:
     return min(_SHARE_MARGIN * expected_count, low_count)
 
 
+def _count_interrupted_devices(counts: GroupCounts) -> int:
+    return counts.baseline_failure_count - (counts.measured_failure_count or 0)
+
+
 def _count_compared_devices(counts: GroupCounts) -> int:
     """Omit those that may have been interrupted, which show no failure of either model."""
-    interrupted_count = counts.baseline_failure_count - (counts.measured_failure_count or 0)
+    interrupted_count = _count_interrupted_devices(counts)
     return max(1, counts.scored_count + counts.candidate_failure_count - interrupted_count)
 
 

@@ -29,7 +29,13 @@ from rookfl.core.records.quality import (
     format_group,
 )
 from rookfl.core.records.secure import UNDECODABLE_SUM_REASON
-from rookfl.core.secure.scores import HIGHER, METRIC_LENGTH, MOMENT_FACTORS, decode_score_plan
+from rookfl.core.secure.scores import (
+    BASELINE_FAILED,
+    HIGHER,
+    METRIC_LENGTH,
+    MOMENT_FACTORS,
+    decode_score_plan,
+)
 from rookfl.core.secure.slices import select_slice
 from rookfl.tensors import IntVector
 
@@ -60,9 +66,26 @@ class _Slice(NamedTuple):
     rounding_deviation: float
 
     @property
+    def completed_count(self) -> float:
+        """The reports that were not interrupted before the baseline. It is a divisor."""
+        count = len(self.weights) - max(0.0, float(self.words[BASELINE_FAILED]))
+        return min(len(self.weights), max(count, 1.0, _MIN_WEIGHT * self.noise_deviation))
+
+    @property
+    def completed_weight(self) -> float:
+        """The weight of those reports. The word that counts interruptions is not weighted."""
+        total_weight = float(self.weights.sum())
+        if self.noise_deviation:
+            # The weight word has four times the noise of a count.
+            return total_weight * self.completed_count / len(self.weights)
+        failed_weight = total_weight - self.words[0] / MOMENT_FACTORS[0]
+        share = self.words[BASELINE_FAILED] / max(1.0, self.words[_FAILURE_SPAN].sum())
+        return float(max(total_weight - share * failed_weight, self.weights.min()))
+
+    @property
     def scale(self) -> float:
         """With this factor the reports stand for the invitations, which corrects the dropout."""
-        return self.invited_count / float(self.weights.sum())
+        return self.invited_count / self.completed_weight
 
     @property
     def word_deviation(self) -> float:
@@ -241,12 +264,16 @@ def _estimate_group(
     weight_error = error / MOMENT_FACTORS[0]
     if weight <= _MIN_WEIGHT * weight_error:
         return None
-    weight = min(weight, sum(part.invited_count for part in parts))
+    weight = min(weight, scales @ [part.weights.sum() for part in parts])
     mean = (x * d + y * m) / weight
     deviations, counts = np.transpose([_estimate_spread(part, x, y) for part in parts])
     sampling_variance = (scales * deviations) @ (scales * deviations)
     # The noise of the divisor is in proportion to the mean.
     noise_variance = (x * x + y * y) * error**2 + (mean * weight_error) ** 2
+    for part in parts:
+        # The noise of a part's scale is in proportion to its sum's distance from the mean.
+        residual = (part.words[:3] / MOMENT_FACTORS[:3]) @ (-mean, x, y)
+        noise_variance += (part.scale * residual * part.noise_deviation / part.completed_count) ** 2
     minimum, maximum = metric_range
     standard_error = math.sqrt(sampling_variance + noise_variance) / weight * (maximum - minimum)
     shares = np.array([part.invited_count * bool(n) for part, n in zip(parts, counts, strict=True)])

@@ -92,6 +92,12 @@ def summarize_scores(
     return results
 
 
+def widen_range(minimum: float, maximum: float) -> tuple[float, float]:
+    """Return the bounds within which a value outside a metric's range can still be compared."""
+    extension = max(maximum - minimum, abs(minimum), abs(maximum))
+    return minimum - extension, maximum + extension
+
+
 def compute_t_quantile(degrees_of_freedom: float) -> float:
     return sum(c / degrees_of_freedom**power for power, c in enumerate(_T_QUANTILE_COEFFICIENTS))
 
@@ -112,9 +118,8 @@ def _encode_metric(config: JobConfig, name: str, scores: DeviceScores) -> list[f
     baseline, sign = scores[-1].get(name), config.metric_signs.get(name)
     if sign and baseline is not None and not math.isnan(row[0]):
         # A baseline that is better than the range has not failed, and its omission would hide harm.
-        best = high if sign > 0 else low
-        if math.isfinite(baseline) and sign * baseline > sign * best:
-            row[-1] = best
+        wide_low, wide_high = widen_range(low, high)
+        row[-1] = _encode_value(baseline, *((low, wide_high) if sign > 0 else (wide_low, high)))
     return row
 
 
