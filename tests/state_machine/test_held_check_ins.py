@@ -14,6 +14,7 @@ from rookfl.core.devices.slots import Pacing
 from rookfl.core.rounds.steering import PeriodController
 from rookfl.protocol.device import Assignment, CheckIn, Invitation, Pending, Rejection
 from rookfl.protocol.errors import ProtocolError
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import ETCD
 from tests.state_machine.invited_fleet import JOB_ID, Fleet
 from tests.state_machine.scenarios import run_scenario
@@ -151,3 +152,28 @@ def test_held_candidate_whose_slot_was_used_elsewhere_counts_from_its_next_slot(
     monkeypatch.setattr(CohortSelector, "_remove_used_slots", remove_first_slots)
     monkeypatch.setattr(PeriodController, "update_pacing", lambda *_: Pacing(period_seconds))
     run_scenario(check_cluster)
+
+
+@mark_known_bug("held-response-hides-invitation")
+def test_device_with_the_prefetch_of_an_earlier_round_gets_its_invitation():
+    reply_types = []
+
+    async def check_fleet(fleet):
+        job = await fleet.wait_for_version(1)
+        report = ReadyReport(job.latest.model_size / 20)
+        request = structs.replace(
+            NEW_REQUEST, ready=report, prefetched_digest=job.latest.model_digest
+        )
+        await fleet.wait_for_version(6)
+        host = fleet.environment.get_hosts("aggregator")[0]
+        check_in = functools.partial(host.service.check_ins.check_in, JOB_ID, "restarted")
+        async with asyncio.timeout(3600):
+            while Assignment not in reply_types:
+                reply = await wait_for_news(check_in, request)
+                reply_types.append(type(reply))
+                is_rejected = isinstance(reply, Rejection)
+                await asyncio.sleep(reply.retry.max_seconds if is_rejected else 0.05)
+
+    run_fleet(check_fleet)
+    with expect_bug():
+        assert Invitation in reply_types

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from aiohttp import web
 
 from rookfl.client import issue_device_token
 from rookfl.core.config import TargetingConfig
@@ -16,6 +17,7 @@ from testkit.conformance import MODEL, check_values, list_reports
 from testkit.device_process import read_events, start_device_process
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import encode_values
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import run_command
 from testkit.restores import delete_and_restore_job
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
@@ -415,3 +417,26 @@ async def test_example_trains_the_small_preset_like_the_simulator(create_job, tm
         np.testing.assert_allclose(values[name], model[name] + delta, rtol=0, atol=1e-5)
     loss = (await job.operator.get_manifest(job.job_id, 1)).evaluation["loss"].mean
     assert loss == pytest.approx(evaluate_model(model, examples)["loss"], rel=1e-4)
+
+
+class ConflictProxy(FaultProxy):
+    """Forwards an upload, and replaces its reply with an error page that ends the retries."""
+
+    async def _forward_request(self, exchange, fault):
+        response = await super()._forward_request(exchange, fault)
+        if "Rookfl-Ticket" not in exchange.request.headers:
+            return response
+        return web.Response(status=409, text="<h1>Conflict</h1>", headers={"Retry-After": "3600"})
+
+
+@mark_known_bug("kotlin-trusts-proxy-conflict")
+async def test_error_page_with_status_409_is_not_conclusive(create_job, start_device):
+    job = await create_job(1, 1, CONTENT, max_version=1)
+    async with ConflictProxy(job.cluster) as proxy, start_device(job, proxy) as process:
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while not (event := json.loads(await process.stdout.readline())).get("update_id"):
+                pass
+    await job.wait_for_values(1)
+    assert await job.get_update_ids(1) == [event["update_id"]]
+    with expect_bug():
+        assert event["event"] != "not_counted"

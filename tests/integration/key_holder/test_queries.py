@@ -5,6 +5,7 @@ import json
 import math
 import re
 import signal
+import threading
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from testkit.device_process import enroll_processes, read_events, start_device_p
 from testkit.guides import run_guide
 from testkit.job_configs import create_job_config
 from testkit.jobs import Device, Job, decode_values, enroll_device, send_request
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import delete_job, run_command
 from testkit.secure_jobs import MODEL, create_secure_config
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
@@ -240,3 +242,23 @@ async def test_kotlin_devices_answer_concurrent_queries_of_every_kind(cluster, t
         *(answer_with_kotlin(Job(cluster, transport), tmp_path, *case[:4]) for case in cases)
     )
     assert results == [pytest.approx(case[4], abs=0.08) for case in cases]
+
+
+@mark_known_bug("query-generator-runs-on-loop-thread")
+async def test_blocking_client_iterates_a_generator_on_the_calling_thread(job, cluster):
+    await create_query(job, 1, "mean", bounds=(0, 10))
+    token, secure = enroll_device(cluster, f"{job.job_id}-generator")
+    thread_ids = []
+
+    def iterate_values(query):
+        thread_ids.append(threading.get_ident())
+        yield 1
+
+    def answer_query():
+        with DeviceClient(cluster.device_urls, job.job_id, token, secure=secure) as client:
+            assert client.run_query(iterate_values).outcome is Outcome.ACCEPTED
+        return threading.get_ident()
+
+    calling_thread_id = await asyncio.to_thread(answer_query)
+    with expect_bug():
+        assert thread_ids == [calling_thread_id]

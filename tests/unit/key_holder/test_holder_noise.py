@@ -24,6 +24,7 @@ from rookfl.node.key_holders.config import JobBudget, KeyHolderConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.secure import masks
 from rookfl.protocol.secure.reports import create_report, parse_report
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import HolderKeys
 
 KEYS, ENROLLMENT_KEY = HolderKeys(), create_signing_key()
@@ -229,3 +230,16 @@ def test_node_file_limits_the_jobs_and_their_budgets(tmp_path):
     assert holders.read_noise(plan_noise(1)).any()
     with pytest.raises(RefusalError, match="has no holder_keys"):
         Holders(tmp_path, holder_keys=()).open_attempt(plan_noise(2))
+
+
+@mark_known_bug("lost-holder-disks-end-participation-limit")
+def test_participation_limit_outlasts_successive_disk_losses(holders, tmp_path):
+    budget = NoiseBudget({"a": NoiseSeries(9, 9, 1.0)})
+    holders.read_noise(plan_noise(1, budget=budget), "device")
+    for index in QUORUMS[0]:
+        (tmp_path / f"{KEYS.public_keys[index].hex()}.sqlite").unlink()
+        holders.holders[index] = holders.start_holder(index)
+        holders.read_noise(plan_noise(index + 2, budget=budget))
+
+    with expect_bug(), pytest.raises(RefusalError, match="participation limit"):
+        holders.read_noise(plan_noise(5, budget=budget), "device", QUORUMS[0])

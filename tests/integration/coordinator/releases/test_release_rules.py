@@ -20,6 +20,7 @@ from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from rookfl.system.errors import ClusterError
 from testkit.jobs import Job, create_config, decode_values, send_request
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import change_record, connect_store, delete_job, run_command
 from testkit.waiting import poll_until
 from tests.programs import require_program
@@ -331,3 +332,17 @@ async def test_own_release_omits_only_devices_that_declare_other_values(create_j
     url = f"{job.cluster.device_urls[0]}/v1/jobs/{job.job_id}/released?locale=a%20b"
     reply = await send_request(job.transport, "GET", url, job.devices[0].token)
     reply.assert_refusal(400, "invalid_request", "locale")
+
+
+@mark_known_bug("uploaded-model-has-no-lineage")
+async def test_private_job_serves_no_upload_of_a_non_private_version(create_job):
+    plain, private = await create_job(1, 1), await create_job(1, 1, **create_privacy())
+    await publish_version(plain)
+    content = await plain.operator.get_model(plain.job_id, 1)
+    copy = await create_job(1, 1, content, **create_privacy())
+    original_record = await plain.operator.get_version(plain.job_id, 1)
+    copied_record = await copy.operator.get_version(copy.job_id, 0)
+    assert copied_record.model_digest == original_record.model_digest
+
+    with expect_bug(), pytest.raises(RefusalError):
+        await release_model(private, copy, 0)
