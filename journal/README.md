@@ -234,18 +234,31 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [fine-tuned-transformer-lost-accuracy](bugs/fine-tuned-transformer-lost-accuracy.md): The rule for biased deltas slows a transformer that is fine-tuned with SGD
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
+- [held-response-hides-invitation](bugs/held-response-hides-invitation.md): A device that was stopped after a prefetch gets no invitation to its next round
 - [int8-copy-biases-converged-model](bugs/int8-copy-biases-converged-model.md): The int8 copy biases a converged regression
+- [javascript-follows-redirect](bugs/javascript-follows-redirect.md): The JavaScript client follows an HTTP redirect with its ticket
+- [javascript-retries-silent-node](bugs/javascript-retries-silent-node.md): The JavaScript client fails over to the aggregator that has just timed out
+- [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
+- [kotlin-trusts-proxy-conflict](bugs/kotlin-trusts-proxy-conflict.md): The Kotlin client reports `NOT_COUNTED` for a published update
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
+- [lost-holder-disks-end-participation-limit](bugs/lost-holder-disks-end-participation-limit.md): Successive disk losses of key holders end a private job's participation limit
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
+- [private-gate-refuses-full-cohort](bugs/private-gate-refuses-full-cohort.md): A private default gate refuses a much better model with a full cohort
+- [private-guard-confirms-harm](bugs/private-guard-confirms-harm.md): A private guard takes an inconclusive check for a confirmation
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
+- [query-generator-runs-on-loop-thread](bugs/query-generator-runs-on-loop-thread.md): A query function that is a generator runs on the event loop's thread
 - [recovered-holder-is-omitted-from-retries](bugs/recovered-holder-is-omitted-from-retries.md): After a key holder's disk is replaced, retries of that version tolerate no further restart
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
+- [secure-guard-pauses-below-range](bugs/secure-guard-pauses-below-range.md): A secure guard pauses for a small change below the metric's range
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
+- [slot-state-fails-as-json](bugs/slot-state-fails-as-json.md): A `slot_state` that was stored as JSON cannot be decoded
+- [stored-slot-outlives-job-change](bugs/stored-slot-outlives-job-change.md): A device sleeps until its stored slot although its named jobs have changed
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
+- [uploaded-model-has-no-lineage](bugs/uploaded-model-has-no-lineage.md): A private job releases a non-private model that was exported and uploaded
 - [volume-reverted-within-one-counter-interval](bugs/volume-reverted-within-one-counter-interval.md): A volume that is reverted by less than half a second is trusted
 
 ## Limits
@@ -309,6 +322,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [checker-ignores-stopped-cluster-clock](bugs/checker-ignores-stopped-cluster-clock.md): The fault test held a round that survived a full restart to its first deadline
 - [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint timed out on a full link, although it kept moving
 - [checks-hide-failures](bugs/checks-hide-failures.md): Checks that passed although their promise was broken
+- [clamped-baseline-hides-harm](bugs/clamped-baseline-hides-harm.md): A baseline beyond the range's better end counted as that end
 - [client-crashes-on-numpy-dtypes](bugs/client-crashes-on-numpy-dtypes.md): A float64 Flower client and a profile with NumPy numbers crashed
 - [client-hangs-on-broken-chunked-reply](bugs/client-hangs-on-broken-chunked-reply.md): A chunked reply with broken framing hung the Python SDK
 - [client-reports-wrong-outcome](bugs/client-reports-wrong-outcome.md): Clients reported the outcome of another request
@@ -451,7 +465,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [imprecise-secure-version-is-unmarked](bugs/imprecise-secure-version-is-unmarked.md): A secure version with a large rounding error has no mark
 - [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
+- [installed-keras-app-refuses-new-job](bugs/installed-keras-app-refuses-new-job.md): Installed apps refused the files of the new Keras and PyTorch adapters
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
+- [interrupted-group-passes-gate](bugs/interrupted-group-passes-gate.md): Interrupted phones counted as scored in the test of a group's completion
 - [interruption-rates-overflow-the-plan](bugs/interruption-rates-overflow-the-plan.md): With interruption rates, a large cohort's plan exceeds an etcd request
 - [interruptions-hide-harm](bugs/interruptions-hide-harm.md): Interrupted phones cancelled a candidate's failures
 - [invalid-aws-variable-panics](bugs/invalid-aws-variable-panics.md): A mistyped AWS variable was a Rust panic
@@ -688,6 +704,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-job-counts-broken-app-version](bugs/secure-job-counts-broken-app-version.md): A secure job lifted its outlier limits for a broken app version
 - [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waited for a rollback after a lost sum
 - [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls dominated the norm
+- [secure-mean-ignores-interruptions](bugs/secure-mean-ignores-interruptions.md): A secure evaluation's overall means were not corrected for interruptions
 - [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric had the weights of its updates
 - [secure-non-finite-updates-raise-no-alert](bugs/secure-non-finite-updates-raise-no-alert.md): NaN updates raised no alert in a secure job
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
@@ -736,6 +753,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [swapped-entry-jobs-block-withdrawal](bugs/swapped-entry-jobs-block-withdrawal.md): Two jobs refuse each other's withdrawal
 - [sweep-fails-with-dataloader-workers](bugs/sweep-fails-with-dataloader-workers.md): A `DataLoader` with workers failed in the sweep and in the simulator
 - [sweep-misreads-runs](bugs/sweep-misreads-runs.md): A sweep ended at one error, averaged accuracy with loss, and wrote another job than it ranked
+- [sweep-ranks-highest-error-first](bugs/sweep-ranks-highest-error-first.md): A sweep scored with `{"mae": x}` ranked the worst run first
 - [targeting-prevents-withdrawal](bugs/targeting-prevents-withdrawal.md): With 2 KB of targeting, no release could be created or withdrawn
 - [temporary-clusters-leave-counters](bugs/temporary-clusters-leave-counters.md): Temporary clusters left counter files in /dev/shm
 - [tensor-order-differs-from-simulation](bugs/tensor-order-differs-from-simulation.md): A model's tensors were sorted in simulation, and shuffled on devices
@@ -785,6 +803,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [verify-ignores-damaged-parent](bugs/verify-ignores-damaged-parent.md): `verify --version N --archive` took a damaged parent model for a pruned one
 - [version-page-with-gap](bugs/version-page-with-gap.md): A page of version records could be stored with a gap
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
+- [vocabulary-remaps-wrong-tensors](bugs/vocabulary-remaps-wrong-tensors.md): The default choice of a vocabulary's tensors permuted features, and skipped a padded embedding
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
 - [wall-clock-orders-releases](bugs/wall-clock-orders-releases.md): A wrong wall clock keeps a successor job's release from every phone
 - [webhook-omits-skipped-withdrawal](bugs/webhook-omits-skipped-withdrawal.md): The webhook omitted the releases that a withdrawal skips
