@@ -83,3 +83,6 @@ The first plan inferred `is_gate` from the baseline. A plain comparison with ver
 so an old coordinator in a rolling upgrade refuses it only for such a job.
 
 Each evaluation stores a digest of what decides the recipients: the job's targeting, and the routes of the releases that can take devices from it. A further release on the same route leaves it unchanged.
+
+A rollout needs a weaker test, which is that the recipients have not grown. Comparing the digest was the first plan, but it also changes when another job completes a rollout or releases on a new route, or when the job's targeting changes.
+That would refuse a portfolio's parallel rollouts. So an evaluation also stores the highest percentage of each overriding scope, and a rollout is refused only if one has fallen.

@@ -8,7 +8,10 @@ from rookfl.coordinator.releases.artifacts import store_quantized_copy
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation, describe_version
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.release_recipients import compute_recipients_digest
+from rookfl.core.rounds.release_recipients import (
+    compute_override_percentages,
+    compute_recipients_digest,
+)
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation
@@ -44,6 +47,7 @@ class EvaluationCommands:
                 key,
                 is_gate=bool(request.is_gate),
                 recipients_digest=compute_recipients_digest(self._view.snapshot.jobs, job),
+                override_percentages=compute_override_percentages(self._view.snapshot.jobs, job),
             )
 
         description = f"evaluating {candidate}" + (f" against {baseline}" if baseline else "")

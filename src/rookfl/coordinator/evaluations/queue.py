@@ -25,6 +25,7 @@ def add_evaluation(
     *,
     is_gate: bool = False,
     recipients_digest: str | UnsetType = UNSET,
+    override_percentages: dict[str, float] | None = None,
 ) -> Job:
     """Queue an evaluation, whose ID is the new `evaluation_count`. Raises `RefusalError`."""
     if job.state == "stopped":
@@ -48,6 +49,7 @@ def add_evaluation(
         idempotency_key=idempotency_key,
         is_gate=is_gate or UNSET,
         recipients_digest=recipients_digest,
+        override_percentages=override_percentages or UNSET,
     )
     evaluations = (*job.pending_evaluations, evaluation)
     return structs.replace(job, pending_evaluations=evaluations, evaluation_count=count)
@@ -56,6 +58,15 @@ def add_evaluation(
 def remove_evaluation(job: Job, evaluation_id: int) -> Job:
     remaining = (item for item in job.pending_evaluations if item.evaluation_id != evaluation_id)
     return structs.replace(job, pending_evaluations=tuple(remaining))
+
+
+def clear_recipients_digest(job: Job, evaluation: FleetEvaluation) -> Job | None:
+    """Make `evaluation` unusable for a gate. Return None if it has changed or ended."""
+    if evaluation not in job.pending_evaluations:
+        return None
+    cleared = structs.replace(evaluation, recipients_digest="")
+    evaluations = (cleared if item == evaluation else item for item in job.pending_evaluations)
+    return structs.replace(job, pending_evaluations=tuple(evaluations))
 
 
 def list_cancellations(before: Job, after: Job, unix_time: float) -> dict[str, FleetEvaluation]:

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 
 from msgspec import UNSET, structs
 
-from rookfl.coordinator.evaluations.queue import find_evaluation_failure
+from rookfl.coordinator.evaluations.queue import clear_recipients_digest, find_evaluation_failure
 from rookfl.coordinator.leader.candidates import CandidateCollector
 from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
@@ -22,6 +22,7 @@ from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.quorum_timer import QuorumTimer
+from rookfl.core.rounds.release_recipients import compute_recipients_digest
 from rookfl.core.rounds.routed_evaluations import (
     MAX_RETURN_SECONDS,
     are_devices_pending,
@@ -99,6 +100,8 @@ class CohortSelector:
         if reason:
             await self.report_wait(snapshot, job, selecting, reason)
             return None
+        if await self._clear_stale_digest(snapshot, job):
+            return None
         return await self._create_compared_cohort(snapshot, job, candidates)
 
     async def invite_ahead(self, snapshot: Snapshot, job: Job) -> float:
@@ -124,6 +127,8 @@ class CohortSelector:
                 # The members of the live rounds are no candidates, unlike other jobs' devices.
                 if sharing_jobs or self._view.clock.get_time() < return_time + _ARRIVAL_SECONDS:
                     return math.inf
+            if await self._clear_stale_digest(snapshot, job):
+                return math.inf
             cohort = await self._create_compared_cohort(snapshot, job, candidates)
             await self.invite_cohort(snapshot, job, selecting, cohort)
         return math.inf
@@ -152,6 +157,18 @@ class CohortSelector:
             self._wait_reported_at = now
             selecting = structs.replace(selecting, wait_reason=reason)
             await self._writer.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
+
+    async def _clear_stale_digest(self, snapshot: Snapshot, job: Job) -> bool:
+        """Return whether the recipients changed since the request. If so, `job` is outdated."""
+        evaluation = job.next_evaluation
+        if not (evaluation and evaluation.baseline and evaluation.recipients_digest):
+            return False
+        if evaluation.recipients_digest == compute_recipients_digest(snapshot.jobs, job):
+            return False
+        await self._writer.commit_change(
+            snapshot, job.job_id, lambda current: clear_recipients_digest(current, evaluation)
+        )
+        return True
 
     async def _create_compared_cohort(
         self, snapshot: Snapshot, job: Job, candidates: Mapping[bytes, Candidate]

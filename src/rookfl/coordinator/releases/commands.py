@@ -23,6 +23,7 @@ from rookfl.coordinator.releases.gate import (
     apply_release_route,
     check_gate,
     check_rollout,
+    check_rollout_recipients,
     find_exempt_digests,
     list_baselines,
     read_gate_evaluations,
@@ -157,11 +158,12 @@ class ReleaseCommands:
         before = await self._view.read_job(job_id)
         staged, evaluations = releases.get_last_release(get_ranked_releases(before)), []
         exempt_digests = set[str]()
-        needs_gate = staged.gate and staged.route and request.percentage > staged.percentage
-        if needs_gate:
+        needs_gate = staged.gate and request.percentage > staged.percentage
+        if needs_gate and staged.route:
             routed = apply_release_route(before, staged)
             snapshot = self._view.snapshot
             exempt_digests = await find_exempt_digests(self._replicator, snapshot, routed)
+        if needs_gate:
             evaluations = await read_gate_evaluations(
                 self._view.store, before, staged.evaluation_id
             )
@@ -175,6 +177,8 @@ class ReleaseCommands:
             remedy = f"withdraw release {request.release}; only a gate can release it again"
             self._check_flag(extended[-1], remedy)
             if needs_gate:
+                check_rollout_recipients(self._view.snapshot.jobs, job, staged, evaluations)
+            if needs_gate and staged.route:
                 check_rollout(self._view.snapshot.jobs, job, staged, exempt_digests, evaluations)
             return extended
 

@@ -19,7 +19,10 @@ from rookfl.core.records.releases import (
     list_pinned_models,
 )
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.release_recipients import compute_recipients_digest
+from rookfl.core.rounds.release_recipients import (
+    compute_override_percentages,
+    compute_recipients_digest,
+)
 from rookfl.core.rounds.release_routes import list_replaced_releases
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.etcd.transactions import MetadataStore
@@ -81,6 +84,28 @@ def apply_release_route(job: Job, release: Release) -> Job:
     """Return `job` with the route that it had when it created `release`."""
     config = structs.replace(job.config, targeting=release.route or None)
     return structs.replace(job, config=config, next_config=None)
+
+
+def check_rollout_recipients(
+    jobs: Mapping[str, Job], job: Job, release: Release, evaluations: list[FleetEvaluation]
+) -> None:
+    """The devices that the gate of `release` omitted must still get another job's release."""
+    evaluation = next((x for x in evaluations if x.evaluation_id == release.evaluation_id), None)
+    current = compute_override_percentages(jobs, apply_release_route(job, release))
+    if evaluation is None:
+        cause = "is no longer stored"
+    elif any(
+        current.get(scope, 0.0) < percentage
+        for scope, percentage in (evaluation.override_percentages or {}).items()
+    ):
+        cause = "omitted the devices of another job's release that has since been withdrawn"
+    else:
+        return
+    raise RefusalError(
+        ErrorCode.GATE_FAILED,
+        f"evaluation {release.evaluation_id} {cause}, so release {release.number} may reach "
+        "devices that have not scored it; withdraw it, and release the version again with --gate",
+    )
 
 
 def check_rollout(

@@ -150,7 +150,10 @@ class FleetEvaluation(ExtensibleRecord, frozen=True):
     # It omits the devices that would keep another job's release.
     is_gate: bool | UnsetType = UNSET
     # From `compute_recipients_digest`, at the request. Unset before format 7.
+    # Empty if a cohort was selected under another digest.
     recipients_digest: str | UnsetType = UNSET
+    # From `compute_override_percentages`, at the request. Unset if that is empty.
+    override_percentages: dict[str, float] | UnsetType = UNSET
 
     @property
     def models(self) -> list[EvaluatedModel]:

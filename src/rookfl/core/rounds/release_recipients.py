@@ -68,6 +68,19 @@ def list_overriding_releases(jobs: Mapping[str, Job], job: Job) -> list[Release]
     ]
 
 
+def compute_override_percentages(jobs: Mapping[str, Job], job: Job) -> dict[str, float]:
+    """Return the highest percentage of the overriding releases, by the digest of their scope."""
+    percentages: dict[str, float] = {}
+    for item in list_overriding_releases(jobs, job):
+        assert item.route
+        # The conditions of a source job matter only if they exclude devices of the route.
+        conditions = None if item.covers_devices(item.route) else item.targeting
+        scope = msgspec.json.encode((item.route, conditions or None), order="sorted")
+        digest = hashlib.sha256(scope).hexdigest()[:8]
+        percentages[digest] = max(percentages.get(digest, 0.0), item.percentage)
+    return percentages
+
+
 def compute_recipients_digest(jobs: Mapping[str, Job], job: Job) -> str:
     """The digest changes whenever a release of `job` could reach other devices than before."""
     scopes = {

@@ -9,6 +9,7 @@ from rookfl.client import Gate, RefusalError, TrainingResult
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.evaluations import VersionReference
 from testkit.jobs import Device
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 # A model has its loss for each of these locales.
@@ -134,6 +135,70 @@ async def test_rollout_needs_a_comparison_with_a_later_release_that_it_replaces(
         await compare(job, staged, worst)
         status = await job.operator.extend_rollout(job.job_id, 1, 100)
     assert status.releases[-1].percentage == 100
+
+
+async def test_comparison_whose_round_had_another_targeting_is_refused(create_paused_job):
+    entry = await create_paused_job()
+    job = await create_paused_job(entry=entry, locale="en")
+    candidate = await create_paused_job((1, 1, 9))
+
+    async def set_locales(*locales):
+        targeting = {"entry_job": entry.job_id, "locales": list(locales)}
+        await job.operator.update_config(job.job_id, {"targeting": targeting})
+
+    await set_locales("en", "de")
+    models = (VersionReference(0, item.job_id) for item in (candidate, job))
+    number = (await job.operator.start_evaluation(job.job_id, *models)).evaluation_id
+    await set_locales("en")
+    async with run_devices(entry, ["en-US", "de-DE"]) as scored_locales:
+        assert (await job.operator.wait_for_evaluation(job.job_id, number)).state == "completed"
+    assert scored_locales == {"en-US"}
+    await set_locales("en", "de")
+    with pytest.raises(RefusalError, match="other devices would get the model"):
+        await release(job, candidate, evaluation_id=number)
+
+
+@pytest.mark.parametrize("is_routed", [False, True])
+async def test_rollout_is_refused_once_omitted_devices_lose_their_release(
+    create_paused_job, is_routed
+):
+    entry = await create_paused_job()
+    job = await create_paused_job(entry=entry, locale="en") if is_routed else entry
+    british = await create_paused_job(entry=entry, locale="en-GB")
+    candidate = await create_paused_job((1, 9, 2))
+    await release(british, british)
+    await release(british, await create_paused_job((2, 1, 2)), skip_gate=True, percentage=10)
+    async with run_devices(entry, ["en-US", "en-GB"]) as scored_locales:
+        await release(job, candidate, gate=Gate(), percentage=1)
+    assert scored_locales == {"en-US"}
+
+    # None of these changes adds a recipient.
+    await british.operator.withdraw_release(british.job_id, 2)
+    german = await create_paused_job(entry=entry, locale="de")
+    await release(german, german)
+    await job.operator.extend_rollout(job.job_id, 1, 2)
+
+    await british.operator.withdraw_release(british.job_id, 3)
+    with pytest.raises(RefusalError, match="devices that have not scored it"):
+        await job.operator.extend_rollout(job.job_id, 1, 100)
+    assert (await job.operator.get_job(job.job_id)).releases[-1].percentage == 2
+
+
+@mark_known_bug("withdrawal-serves-unscored-release")
+async def test_withdrawal_serves_no_gated_model_to_omitted_devices(create_paused_job):
+    entry = await create_paused_job()
+    german = await create_paused_job(entry=entry, locale="de")
+    candidate = await create_paused_job((1, 1, 9))
+    await release(entry, entry)
+    await release(german, german)
+    async with run_devices(entry, ["en-US", "de-DE"]):
+        gated = (await release(entry, candidate, gate=Gate())).releases[-1]
+    await german.operator.withdraw_release(german.job_id, 1)
+    client = Device(entry, "phone").client
+    client.locale = "de-DE"
+    served = await client.get_release()
+    with expect_bug():
+        assert served.model.digest != gated.model.digest
 
 
 async def test_new_route_serves_no_earlier_release(create_paused_job):
