@@ -47,7 +47,7 @@ One machine could not show it, since its loops were never both slow and flooded.
 |---|---|
 | Four writers of the leader's key: the election, the resignation, the handover of a slow leader and that of an upgrade | One, `coordinator/election.py` |
 | `ElectionDelay` guessed from earlier late heartbeats and silent sites whether a leader was only busy. The election and the placement each kept copies of it. | After a quarter of the timeout, the other coordinators poll the late one. Its reply counts like a heartbeat, in the one failure detector, for up to four further timeouts. One without etcd says so, and gets no extension. |
-| One missed probe of 2 s resigned a leader with a failing job. All its jobs moved, and it got none until every peer answered. | No resignation. A heartbeat lists the live peers that have failed every probe, with the transport's whole timeout. A job moves only to a coordinator that reaches what it needs, and an unfit leader is replaced only by a fit one. |
+| One missed probe of 2 s resigned a leader with a failing job. All its jobs moved, and it got none until every peer answered. | No resignation. A heartbeat lists the live peers that have failed every probe, with the timeout of a job's requests to them. The transport's whole timeout [left a gap](bugs/leader-with-slow-links-keeps-job.md). A job moves only to a coordinator that reaches what it needs, and an unfit leader is replaced only by a fit one. |
 
 | Option | Why not |
 |---|---|

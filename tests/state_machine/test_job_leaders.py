@@ -114,8 +114,8 @@ def test_any_coordinator_stops_a_job_and_its_leader_record_is_deleted():
 def test_leaders_that_move_at_any_moment_keep_every_invariant(monkeypatch, seed):
     rng, plan_moves, moves = random.Random(seed), job_leaders.plan_moves, []
 
-    def plan_random_moves(jobs, cluster_leader, candidates, failed):
-        planned = plan_moves(jobs, cluster_leader, candidates, failed)
+    def plan_random_moves(jobs, cluster_leader, candidates, failed, fallbacks):
+        planned = plan_moves(jobs, cluster_leader, candidates, failed, fallbacks)
         if jobs and rng.random() < 0.1:
             job, target = rng.choice(jobs), rng.choice([cluster_leader, *candidates])
             planned |= {job.job_id: target} if target != job.leader else {}

@@ -8,6 +8,7 @@ import pytest
 from rookfl.coordinator.leader import derivation
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.placement import job_leaders
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.protocol.errors import UnavailableError
 from tests.state_machine import portfolio as portfolios
@@ -120,8 +121,7 @@ def test_job_leaves_a_leader_that_reaches_only_other_aggregators(job_count):
         if job_count > 1:
             job_id, _ = await wait_for_spread(portfolio)
         # The leader fails in the selection, where it has no shard whose holders it could miss.
-        while (job := portfolio.get_snapshot().jobs[job_id]).active_round or not job.latest.version:
-            await portfolio.get_hosts("coordinator")[0].view.events.changed.wait()
+        job = await wait_for_selection(portfolio, job_id)
         snapshot = portfolio.get_snapshot()
         name = get_node_name(snapshot.get_job_leader(job_id).instance)
         names = job.aggregator_names
@@ -153,4 +153,60 @@ def test_coordinator_that_replaces_a_deriver_loads_the_parent_before_the_close(m
         assert phases[substitute.name, 1] == "open"
 
     monkeypatch.setattr(VersionDeriver, "_load_inputs", record_phase)
+    run_portfolio(1, check_cluster)
+
+
+async def wait_for_selection(portfolio, job_id):
+    while (job := portfolio.get_snapshot().jobs[job_id]).active_round or not job.latest.version:
+        await portfolio.get_hosts("coordinator")[0].view.events.changed.wait()
+    return job
+
+
+def get_job_leader_name(portfolio, job_id):
+    return get_node_name(portfolio.get_snapshot().get_job_leader(job_id).instance)
+
+
+@pytest.mark.parametrize(
+    ("delay_factor", "duration_factor", "should_move"),
+    [(0.6, 600, True), (1.25, 600, True), (1.25, 1.5, False)],
+)
+def test_job_leaves_a_leader_only_if_its_aggregators_stay_late(
+    monkeypatch, delay_factor, duration_factor, should_move
+):
+    async def check_cluster(portfolio):
+        await wait_for_selection(portfolio, "job-00")
+        name, send = get_job_leader_name(portfolio, "job-00"), portfolio.send
+        aggregator_names = {host.view.node.name for host in portfolio.get_hosts("aggregator")}
+        get_time = asyncio.get_running_loop().time
+        end_time = get_time() + duration_factor * NODE_TIMEOUT_SECONDS
+
+        async def send_late(source, target, *arguments):
+            if source == name and target in aggregator_names and get_time() < end_time:
+                await asyncio.sleep(delay_factor * NODE_TIMEOUT_SECONDS)
+            return await send(source, target, *arguments)
+
+        monkeypatch.setattr(portfolio, "send", send_late)
+        await wait_for_versions(portfolio, 2, 2 * VERSION_SECONDS + 15 * NODE_TIMEOUT_SECONDS)
+        assert (get_job_leader_name(portfolio, "job-00") != name) == should_move
+
+    run_portfolio(1, check_cluster)
+
+
+def test_job_moves_to_a_slow_coordinator_if_no_other_reaches_its_aggregators(monkeypatch):
+    async def check_cluster(portfolio):
+        job = await wait_for_selection(portfolio, "job-00")
+        leader, hosts = get_leader_host(portfolio), portfolio.get_hosts("coordinator")
+        slow = next(host.view.node for host in hosts if host is not leader)
+        select_candidates = job_leaders.select_candidates
+        monkeypatch.setattr(
+            job_leaders,
+            "select_candidates",
+            lambda instances, _, count: select_candidates(instances, {slow.instance}, count),
+        )
+        names = {host.view.node.name for host in hosts} - {slow.name}
+        portfolio.blocked_links |= {(a, b) for a in names for b in job.aggregator_names}
+        move_seconds = len(names) * 15 * NODE_TIMEOUT_SECONDS
+        await wait_for_versions(portfolio, 2, 2 * VERSION_SECONDS + move_seconds)
+        assert get_job_leader_name(portfolio, "job-00") == slow.name
+
     run_portfolio(1, check_cluster)

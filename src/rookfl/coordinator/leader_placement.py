@@ -43,7 +43,9 @@ class LeaderPlacement:
     async def _move_jobs(self, snapshot: Snapshot) -> None:
         own_instance, jobs = self._view.node.instance, self._list_jobs(snapshot)
         failed = {job.leader for job in jobs if self._has_failed(snapshot, job.leader)}
-        moves = job_leaders.plan_moves(jobs, own_instance, self._list_candidates(snapshot), failed)
+        usable = self._list_usable_coordinators(snapshot)
+        candidates = self._select_candidates(snapshot, usable)
+        moves = job_leaders.plan_moves(jobs, own_instance, candidates, failed, usable)
         # A job without a record of its own follows the cluster's leader.
         moves |= {
             job_id: own_instance
@@ -88,20 +90,21 @@ class LeaderPlacement:
         node = snapshot.live_nodes.get(instance)
         return node is None or snapshot.is_unfit_to_lead(node)
 
-    def _list_candidates(self, snapshot: Snapshot) -> list[str]:
+    def _list_usable_coordinators(self, snapshot: Snapshot) -> list[str]:
+        return [
+            instance
+            for instance, node in snapshot.get_ready_nodes("coordinator").items()
+            if not snapshot.heartbeats[node.name].is_compiling
+            and not self._has_failed(snapshot, instance)
+        ]
+
+    def _select_candidates(self, snapshot: Snapshot, instances: list[str]) -> list[str]:
         now, healths = asyncio.get_running_loop().time(), snapshot.get_healths("coordinator")
         excluded = {key: time for key, time in self._excluded_until.items() if time > now}
-        ready_nodes = snapshot.get_ready_nodes("coordinator")
         for node in snapshot.get_coordinators():
             health = healths.get(node.instance)
             is_slow = health and (health.impairment or find_better_leader(health, healths))
             if is_slow or self._has_failed(snapshot, node.instance):
                 excluded[node.instance] = now + _BACKOFF_FACTOR * self._view.timeout_seconds
         self._excluded_until = excluded
-        instances = [
-            instance
-            for instance, node in ready_nodes.items()
-            if not snapshot.heartbeats[node.name].is_compiling
-            and not self._has_failed(snapshot, instance)
-        ]
         return job_leaders.select_candidates(instances, excluded, len(snapshot.get_coordinators()))

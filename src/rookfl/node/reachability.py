@@ -13,7 +13,10 @@ from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.timeouts import limit_wait
 
+# In multiples of node_timeout_seconds: the timeout of a leader's request to a job's aggregators.
+AGGREGATOR_TIMEOUT_FACTOR = 0.5
 # In multiples of node_timeout_seconds: for how long a live peer must fail every probe.
 _EVIDENCE_FACTOR = 2
 # No job has this ID, and every release answers these requests without an error.
@@ -48,16 +51,20 @@ async def report_unreachable_peers(
 ) -> None:
     """Keep a coordinator's `unreachable_instances` current. Only a failing job starts probes.
 
-    A peer that is merely late is not listed: a probe has the transport's whole timeout.
+    A probe has the timeout of a job's requests to that peer. With a shorter one, a late reply would
+    move a job. With a longer one, a job whose every request times out would stay.
     """
     unreachable, get_time = view.status.unreachable_instances, asyncio.get_running_loop().time
 
     async def probe_until_reply(node: Node) -> None:
         evidence_time = get_time() + _EVIDENCE_FACTOR * view.timeout_seconds
+        is_aggregator = node.role == "aggregator"
+        seconds = AGGREGATOR_TIMEOUT_FACTOR * view.timeout_seconds if is_aggregator else None
         try:
             while node.instance in view.snapshot.live_nodes:
-                with contextlib.suppress(UnavailableError):
-                    await send_probe(transport, node)
+                with contextlib.suppress(UnavailableError, TimeoutError):
+                    async with limit_wait(seconds):
+                        await send_probe(transport, node)
                     break
                 if get_time() >= evidence_time:
                     unreachable.add(node.instance)

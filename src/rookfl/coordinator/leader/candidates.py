@@ -28,12 +28,11 @@ from rookfl.node.peers.selection import (
     TakeSlots,
 )
 from rookfl.node.peers.transport import PeerTransport
+from rookfl.node.reachability import AGGREGATOR_TIMEOUT_FACTOR
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
-# In multiples of node_timeout_seconds.
-_CALL_TIMEOUT_FACTOR = 0.5
 _REQUESTS_FOR_ALL = (
     GetDeferredDevices,
     GetFleetRanks,
@@ -58,7 +57,7 @@ async def call_aggregators(
 
     async def call(node: Node) -> None:
         with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(_CALL_TIMEOUT_FACTOR * view.timeout_seconds):
+            async with asyncio.timeout(AGGREGATOR_TIMEOUT_FACTOR * view.timeout_seconds):
                 replies[node.instance] = await transport.call(node.peer_url, create_request(node))
 
     def create_request(node: Node) -> PeerRequest:

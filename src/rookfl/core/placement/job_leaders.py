@@ -60,13 +60,17 @@ def plan_moves(
     cluster_leader: str,
     candidates: Collection[str],
     failed: Collection[str],
+    fallbacks: Collection[str] = (),
 ) -> dict[str, str]:
     """Return the new leaders by job ID. `candidates` should lead, and `failed` cannot.
 
     `cluster_leader` is next to etcd's leader, which saves a round trip per commit. It therefore
     wins every tie, keeps its largest job, and leads the jobs without load.
+    One of `fallbacks` leads a job only while no candidate reaches the nodes that the job needs.
     """
     loads = dict.fromkeys([cluster_leader, *sorted(candidates)], 0.0)
+    preferred = list(loads)
+    loads |= dict.fromkeys(sorted(fallbacks), 0.0)
     for job in jobs:
         if job.leader in loads:
             loads[job.leader] += job.load
@@ -74,7 +78,9 @@ def plan_moves(
     largest = next((job for job in jobs if job.leader == cluster_leader), None)
     moves = {}
     for job in sorted(jobs, key=lambda job: job.leader not in failed):
-        options = {key: load for key, load in loads.items() if key not in job.partitioned}
+        options = {key: loads[key] for key in preferred if key not in job.partitioned}
+        if not options and (job.leader in failed or job.leader in job.partitioned):
+            options = {key: load for key, load in loads.items() if key not in job.partitioned}
         must_move = job.leader in failed or bool(options and job.leader in job.partitioned)
         if must_move or (options and job.is_movable and job is not largest):
             should_return = not job.load and cluster_leader in options

@@ -60,3 +60,20 @@ def test_job_with_a_large_model_moves_before_its_first_round():
         assert estimate_load(job, 1) == 0
         job = invite_round(job, job.selecting_round, 6000, 1)
         assert (bool(estimate_load(job, 2)), is_movable(job, 2)) == (has_load, True)
+
+
+@pytest.mark.parametrize(
+    ("leader", "partitioned", "expected"),
+    [
+        ("a", "a", {"job": "b"}),
+        ("a", "ab", {"job": "c"}),
+        ("dead", "ab", {"job": "c"}),
+        ("dead", "", {"job": "a"}),
+        ("a", "abc", {}),
+        ("c", "ab", {}),
+        ("c", "", {"job": "a"}),
+    ],
+)
+def test_fallback_leads_only_while_every_candidate_is_partitioned(leader, partitioned, expected):
+    jobs = [LedJob("job", leader, 1.0, True, set(partitioned))]
+    assert plan_moves(jobs, "a", ["a", "b"], {"dead"}, ["a", "b", "c"]) == expected
