@@ -260,6 +260,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
 - [uploaded-model-has-no-lineage](bugs/uploaded-model-has-no-lineage.md): A private job releases a non-private model that was exported and uploaded
 - [volume-reverted-within-one-counter-interval](bugs/volume-reverted-within-one-counter-interval.md): A volume that is reverted by less than half a second is trusted
+- [withdrawal-serves-unscored-release](bugs/withdrawal-serves-unscored-release.md): A withdrawal serves a gated model to devices that its gate omitted
 
 ## Limits
 
@@ -377,6 +378,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [difference-has-outdated-base](bugs/difference-has-outdated-base.md): A difference's URL got status 404 after a change of `frozen_tensors`
 - [discarded-upload-outlasts-round](bugs/discarded-upload-outlasts-round.md): An upload that lacked its nonce could outlast its round
 - [disk-of-earlier-cluster-stops-cluster](bugs/disk-of-earlier-cluster-stops-cluster.md): One disk from before a restore stopped both healthy members for good
+- [distant-coordinator-never-gets-job](bugs/distant-coordinator-never-gets-job.md): A job stayed blocked if only a distant coordinator reached its aggregators
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
 - [dither-corrupts-large-counter](bugs/dither-corrupts-large-counter.md): A secure job added noise to a large counter
 - [documents-contradict-each-other](bugs/documents-contradict-each-other.md): The documents contradicted each other
@@ -500,6 +502,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [leader-cut-from-job-aggregators](bugs/leader-cut-from-job-aggregators.md): A job stayed blocked while its leader reached only other jobs' aggregators
 - [leader-omits-unreachable-key-holder](bugs/leader-omits-unreachable-key-holder.md): A leader that lacked one key holder kept leading
 - [leader-queues-outdated-writes](bugs/leader-queues-outdated-writes.md): A busy leader queued writes that could only fail
+- [leader-with-slow-links-keeps-job](bugs/leader-with-slow-links-keeps-job.md): A job stayed blocked while its leader's replies from the aggregators took 1 to 6 s
 - [leadership-moves-between-busy-coordinators](bugs/leadership-moves-between-busy-coordinators.md): The leadership kept moving between equally busy coordinators
 - [leaving-aggregator-drops-only-copy](bugs/leaving-aggregator-drops-only-copy.md): After SIGTERM, an etcd error made an aggregator exit with the only copy of a checkpoint
 - [leaving-aggregator-trusts-stale-holders](bugs/leaving-aggregator-trusts-stale-holders.md): During an etcd outage, a leaving aggregator relied on a holder that had crashed
@@ -571,6 +574,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [other-metadata-hides-flagged-copy](bugs/other-metadata-hides-flagged-copy.md): Other metadata hides a copy of a flagged model
 - [outdated-node-takes-work](bugs/outdated-node-takes-work.md): A node of an earlier release took work that it could not do
 - [partitioned-coordinator-retakes-leadership](bugs/partitioned-coordinator-retakes-leadership.md): A coordinator that reached no aggregator kept deposing a working leader
+- [pending-comparison-has-stale-recipients](bugs/pending-comparison-has-stale-recipients.md): A comparison stored the recipients of its request, not of its round
 - [pending-settings-are-ignored](bugs/pending-settings-are-ignored.md): A pending change of settings was ignored, or applied unchecked
 - [periodic-backup-makes-second-restore-stopped](bugs/periodic-backup-makes-second-restore-stopped.md): A periodic backup during a second restore left the job stopped
 - [persistent-device-hangs-after-fork](bugs/persistent-device-hangs-after-fork.md): `PersistentDevice` hung after its training function had forked a worker
@@ -671,6 +675,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [rollback-ages-young-model](bugs/rollback-ages-young-model.md): After a rollback to a young version with a high number, a job rejected every honest update
 - [rollback-inherits-full-rate](bugs/rollback-inherits-full-rate.md): A rollback gave a pretrained tensor the full rate of a discarded round
 - [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
+- [rollout-reaches-unscored-devices](bugs/rollout-reaches-unscored-devices.md): A rollout reached devices that the gate had omitted
 - [rollout-replaces-uncompared-release](bugs/rollout-replaces-uncompared-release.md): A rollout replaced a release that its gate had never seen
 - [rotation-activates-previously-added-key](bugs/rotation-activates-previously-added-key.md): After an unfinished rotation, the next one created no new key
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy

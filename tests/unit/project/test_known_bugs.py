@@ -42,3 +42,21 @@ def test_ci_accepts_only_the_failure_of_the_bugs_own_assertion(tmp_path):
         "test_bug[broken_setup]": "FAILED",
         "test_skip": "FAILED",
     }
+
+
+def test_every_unfixed_bug_has_an_expected_failure_and_a_known_issue():
+    unfixed_names = {
+        path.stem
+        for path in (ROOT_DIRECTORY / "journal/bugs").glob("*.md")
+        if re.search(r"^Status: (\w+)$", path.read_text(), re.MULTILINE)[1] != "fixed"
+    }
+    marked_names = {
+        name
+        for path in (ROOT_DIRECTORY / "tests").rglob("*.py")
+        for name in re.findall(r'mark_known_bug\(\s*"([\w-]+)"', path.read_text())
+    }
+    section = (
+        (ROOT_DIRECTORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    )
+    assert marked_names - {"sample"} == unfixed_names
+    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", section)) == unfixed_names
