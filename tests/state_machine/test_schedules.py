@@ -85,9 +85,12 @@ async def _read_cached_snapshot(view, read=ClusterView.read):
         pytest.param((ClusterView, "read", _read_cached_snapshot), id="cached reads"),
     ],
 )
-def test_schedules_detect_defect(monkeypatch, defect):
+def test_schedules_detect_defect(request, monkeypatch, defect):
     monkeypatch.setattr(*defect)
     # The history's check reports a wrong version through `verify_version`.
-    with pytest.raises((AssertionError, VerificationError)):
+    with pytest.raises((AssertionError, VerificationError)) as failure:
         for seed in range(SCHEDULE_COUNT):
             run_schedule(seed)
+    if failure.type is VerificationError:
+        assert request.node.callspec.id == "no leader fencing"
+        failure.match("does not follow from the plan")

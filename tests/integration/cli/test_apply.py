@@ -160,7 +160,8 @@ async def test_job_starts_from_a_version_that_the_same_file_prunes(portfolio, tr
     }
     # A warning of a full disk may follow.
     output = await portfolio.apply_text(tomli_w.dumps({"jobs": jobs}), "--json")
-    steps = json.loads(output.splitlines()[0])
+    lines = [line for line in output.splitlines() if not line.startswith("warning: ")]
+    steps = json.loads("\n".join(lines))
     assert [(step["job_id"], *step["changes"]) for step in steps] == [
         ("old", "targeting"),
         ("trial",),

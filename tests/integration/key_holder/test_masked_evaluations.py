@@ -132,9 +132,10 @@ async def test_finished_private_job_invites_no_device_that_has_trained(job, is_e
     trained = []
     for version in 1, 2:
         await run_round(job.devices, [0] * 4)
-        if is_erased:
-            # The erasure of the sum may precede a verification.
+        if is_erased and version == 2:
+            # The job has finished, so the erasure of the sum may precede the verification.
             await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
+            await job.operator.verify_version(job.job_id, version)
         else:
             await job.wait_for_values(version)
         trained += job.devices
