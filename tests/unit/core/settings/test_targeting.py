@@ -155,10 +155,12 @@ def test_invalid_targeting_names_the_cause(table, message):
 
 def test_new_tokens_get_the_mean_logit():
     random = np.random.default_rng(0)
-    shapes = {"embedding": (5, 3), "output": (3, 5), "bias": (5,), "hidden": (3, 3)}
+    shapes = {"embedding": (5, 3), "out.weight": (3, 5), "out.bias": (5,), "hidden": (3, 3)}
     model = {name: random.standard_normal(shape, np.float32) for name, shape in shapes.items()}
     extended = extend_vocabulary(model | {"counts": np.full(5, 9)}, 5, 7, ["*"])
-    old, new = (m["embedding"] @ m["hidden"] @ m["output"] + m["bias"] for m in (model, extended))
+    old, new = (
+        m["embedding"] @ m["hidden"] @ m["out.weight"] + m["out.bias"] for m in (model, extended)
+    )
     expected = np.column_stack([old, old.mean(axis=1), old.mean(axis=1)])
     np.testing.assert_allclose(new[:5], expected, atol=1e-5)
     assert (new.shape, new.dtype) == ((7, 7), np.float32)
