@@ -1,6 +1,7 @@
 """Jobs share saturated nodes by their `priority`, on the virtual clock."""
 
 import asyncio
+import logging
 
 from msgspec import structs
 
@@ -13,7 +14,9 @@ PRIORITIES = {"high": 100, "middle": 25, "low": 1}
 SECONDS = 45
 
 
-def test_lower_priorities_yield_only_while_a_node_is_saturated_and_never_starve():
+def test_lower_priorities_yield_only_while_a_node_is_saturated_and_never_starve(caplog):
+    caplog.set_level(logging.INFO, "rookfl.coordinator.leader.throttle")
+
     async def count_rounds(environment, is_saturated, settling_seconds):
         for host in environment.get_hosts("aggregator"):
             host.view.status.is_saturated = is_saturated
@@ -35,8 +38,14 @@ def test_lower_priorities_yield_only_while_a_node_is_saturated_and_never_starve(
             high, middle, low = await count_rounds(environment, True, 25)
             assert 0.3 * high < middle < 0.7 * high
             assert 0 < low < middle
-            high, middle, _ = await count_rounds(environment, False, 45)
+            assert "job middle: waiting" in caplog.text
+            counts = [await count_rounds(environment, False, 45)]
+            caplog.clear()
+            # One window has about 11 rounds, and a job's count varies by 2 without any delay.
+            counts += [await count_rounds(environment, False, 0) for _ in range(3)]
+            high, middle, _ = map(sum, zip(*counts, strict=True))
             assert middle > 0.8 * high
+            assert "job middle: waiting" not in caplog.text
             for task in tasks:
                 task.cancel()
 
