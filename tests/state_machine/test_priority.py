@@ -21,9 +21,16 @@ def test_lower_priorities_yield_only_while_a_node_is_saturated_and_never_starve(
         for host in environment.get_hosts("aggregator"):
             host.view.status.is_saturated = is_saturated
         await asyncio.sleep(settling_seconds)
+        caplog.clear()
         before = {key: get_job(environment, key).last_round_id for key in PRIORITIES}
         await asyncio.sleep(SECONDS)
         return [get_job(environment, key).last_round_id - before[key] for key in PRIORITIES]
+
+    def sum_delay_seconds(job_id):
+        records = (
+            record for record in caplog.records if "s for jobs of a higher" in str(record.msg)
+        )
+        return sum(record.args[1] for record in records if record.args[0] == job_id)
 
     async def check_cluster(environment):
         async with asyncio.TaskGroup() as task_group:
@@ -38,14 +45,15 @@ def test_lower_priorities_yield_only_while_a_node_is_saturated_and_never_starve(
             high, middle, low = await count_rounds(environment, True, 25)
             assert 0.3 * high < middle < 0.7 * high
             assert 0 < low < middle
-            assert "job middle: waiting" in caplog.text
+            assert sum_delay_seconds("middle") > 0.2 * SECONDS
             counts = [await count_rounds(environment, False, 45)]
-            caplog.clear()
+            assert sum_delay_seconds("middle") < 0.2 * SECONDS
             # One window has about 11 rounds, and a job's count varies by 2 without any delay.
-            counts += [await count_rounds(environment, False, 0) for _ in range(3)]
+            for _ in range(3):
+                counts.append(await count_rounds(environment, False, 0))
+                assert sum_delay_seconds("middle") == 0
             high, middle, _ = map(sum, zip(*counts, strict=True))
             assert middle > 0.8 * high
-            assert "job middle: waiting" not in caplog.text
             for task in tasks:
                 task.cancel()
 
