@@ -295,3 +295,9 @@ and whether the jobs keep publishing once late replies cost neither connections 
 
 The last jobs were last because their rounds stayed open 3 to 10 s longer for repeated uploads, and then closed together, while one survivor still fetched their parents.
 The floor of the added wait is about 8 s: 3.5 s until the loss is detected and the jobs have moved, and a third of a round for the repeated uploads. The best job had that.
+
+## The ninth question
+
+Since deead80c, over a hundred bug fixes have changed the rounds, the first download and the coordinators. Loopback has neither the regions nor enough cores for the phones, so it cannot tell
+**what the fixes cost the main job, what a phone waits for between the opening and the end of its download, and what the leader waits for between 90% of the uploads and the close.**
+That needs the machines of [the method](#method), with one run of each build, and profiles of a few nodes.

@@ -6,17 +6,25 @@ from pathlib import Path
 
 import psutil
 
-_SERVER_ROLES = ("coordinator", "aggregator", "selector", "key-holder", "etcd")
+_NODE_ROLES = ("coordinator", "aggregator", "selector", "key-holder")
 _INTERVAL_SECONDS = 0.25
 
 
 def find_role(process):
+    """A Python process that a node has started is a worker of that node's role."""
     words = process.cmdline() or [""]
     if words[0].endswith("etcd"):
         return "etcd"
-    if "forkserver" in words[-1] and "forkserver" in " ".join(process.parent().cmdline()):
-        return "simulator"
-    return next((role for role in _SERVER_ROLES if role in words), None)
+    if "python" not in words[0]:
+        return None
+    ancestor_words = [ancestor.cmdline() for ancestor in process.parents()]
+    for role in _NODE_ROLES:
+        if any(role in item for item in ancestor_words):
+            return f"{role} worker"
+        if role in words:
+            return role
+    is_forked = "forkserver" in words[-1] and "forkserver" in " ".join(ancestor_words[0])
+    return "simulator" if is_forked else None
 
 
 def read_process(process, role):
@@ -42,7 +50,7 @@ def iterate_samples(interface, duration_seconds):
             with contextlib.suppress(psutil.Error, OSError):
                 if role := find_role(process):
                     processes[process.pid] = read_process(process, role)
-        servers = {pid: item for pid, item in processes.items() if item["role"] in _SERVER_ROLES}
+        servers = {pid: item for pid, item in processes.items() if item["role"] != "simulator"}
         cpu_seconds |= {pid: item["cpu_seconds"] for pid, item in servers.items()}
         network, times = psutil.net_io_counters(pernic=True)[interface], psutil.cpu_times()
         lines = Path("/proc/net/snmp").read_text().splitlines()
