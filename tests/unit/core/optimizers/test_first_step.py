@@ -29,8 +29,27 @@ def compute_excess_loss(logits):
     return ZIPF_FREQUENCIES @ (np.log(ZIPF_FREQUENCIES) - log_probabilities)
 
 
+@pytest.mark.parametrize(("update_count", "max_loss"), [(3000, 0.05), (300, 0.15), (30, 0.9)])
+def test_first_step_of_format_6_fits_the_frequencies(update_count, max_loss):
+    model = {"bias": np.zeros(CLASS_COUNT, np.float32)}
+    delta = draw_delta(ZIPF_FREQUENCIES, 16 * update_count)
+    inputs = StepInput(model, delta, {}, 1, float(update_count), 0.2, CHANCE_METRICS)
+    step, _ = format_6.AdaptiveOptimizer(AdaptiveConfig(), has_differences=True).compute_step(
+        inputs
+    )
+    assert compute_excess_loss(step) < max_loss < compute_excess_loss(model["bias"]) / 2
+
+
+# By update count and factor. The loss starts at 2.54, and ends less than 0.05 below each limit.
+MAX_LOSSES = {
+    3000: {1: 2.25, 4: 1.35, 10: 0.2},
+    300: {1: 2.35, 4: 1.74, 10: 0.65},
+    30: {1: 2.48, 4: 2.28, 10: 1.85},
+}
+
+
 @pytest.mark.parametrize("logit_factor", [1, 4, 10])
-@pytest.mark.parametrize("update_count", [3000, 300, 30])
+@pytest.mark.parametrize("update_count", MAX_LOSSES)
 def test_first_step_lowers_the_loss_for_any_factor_of_the_bias(update_count, logit_factor):
     """A temperature scales the bias, and so does a sum of several heads."""
     model = {"bias": np.zeros(CLASS_COUNT, np.float32)}
@@ -43,8 +62,8 @@ def test_first_step_lowers_the_loss_for_any_factor_of_the_bias(update_count, log
         config, get_schema(model), flatten_tensors(model).astype(float), {}, delta, *arguments
     )
     np.testing.assert_allclose(step, expected, atol=1e-6)
-    bias = step[:CLASS_COUNT]
-    assert compute_excess_loss(logit_factor * bias) < compute_excess_loss(model["bias"])
+    bias, max_loss = step[:CLASS_COUNT], MAX_LOSSES[update_count][logit_factor]
+    assert compute_excess_loss(logit_factor * bias) < max_loss < compute_excess_loss(model["bias"])
 
 
 @pytest.mark.parametrize(

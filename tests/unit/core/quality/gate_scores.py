@@ -12,13 +12,8 @@ LOWER = create_group(-0.2, -0.1)
 
 
 def create_scores(overall, group=LOWER, counts=(100, 100, 0, 0), failure_counts=(0, 0)):
-    """`group` and `counts` are those of one app version, among 1,000 invited devices.
-
-    The baseline's failures are invalid values, not interruptions.
-    """
-    all_counts = GroupCounts(
-        1000, 1000 - failure_counts[0], *failure_counts, measured_failure_count=failure_counts[1]
-    )
+    """`group` and `counts` are those of one app version, among 1,000 invited devices."""
+    all_counts = GroupCounts(1000, 1000 - failure_counts[0], *failure_counts)
     return MetricScores(
         overall,
         {},

@@ -49,7 +49,19 @@ def get_failures(loss, goals=None, gate=None, **metrics):
             create_scores(LOWER, None),
             "loss has a hidden mean with app=2, and no test for its goal; repeat the evaluation",
         ),
-        (create_scores(LOWER, failure_counts=(30, 20)), ""),
+        # The last count has the baseline's failures that are known to be no interruptions.
+        (create_scores(LOWER, failure_counts=(30, 20, 0, 0, 20)), ""),
+        (create_scores(LOWER, failure_counts=(45, 20, 0, 0, 20)), ""),
+        (
+            create_scores(LOWER, failure_counts=(46, 20, 0, 0, 20)),
+            "loss is missing, not finite or out of range on 26 more devices",
+        ),
+        (
+            create_scores(LOWER, failure_counts=(30, 20)),
+            "loss is missing, not finite or out of range on 30 more devices",
+        ),
+        (create_scores(LOWER, failure_counts=(9, 20)), ""),
+        (create_scores(LOWER, failure_counts=(10, 0)), ""),
         (
             create_scores(LOWER, failure_counts=(11, 0)),
             "loss is missing, not finite or out of range on 11 more devices",
@@ -60,6 +72,10 @@ def get_failures(loss, goals=None, gate=None, **metrics):
         ),
         (
             create_scores(LOWER, counts=(200, 100, 100, 0), failure_counts=(100, 100)),
+            "loss is missing, not finite or out of range on 100 more devices",
+        ),
+        (
+            create_scores(LOWER, counts=(200, 100, 100, 0), failure_counts=(100, 100, 0, 0, 100)),
             "loss is missing, not finite or out of range on 100 more devices with app=2",
         ),
         (create_scores(None), "loss has valid values on fewer than min_metric_group_size devices"),

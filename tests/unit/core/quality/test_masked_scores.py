@@ -15,6 +15,7 @@ from rookfl.core.quality.paired_scores import (
     DeviceReport,
     compare_scores,
     find_harmed_groups,
+    get_worst_value,
     sum_reports,
 )
 from rookfl.core.records.quality import GroupCounts
@@ -147,15 +148,21 @@ def test_few_devices_of_another_locale_do_not_fail_the_gate(counts):
 def test_check_has_the_counts_of_the_plain_guard(metric):
     config = convert_job_config({"secure_aggregation": {}})
     generator = np.random.default_rng(6)
-    values = generator.choice([0, 0.009, 0.2, 0.25, 0.9, math.nan], (600, 2))
-    # Masked words do not tell a baseline's invalid value from a missing one.
-    devices = [("en", [{metric: a}, {} if math.isnan(b) else {metric: b}]) for a, b in values]
+    # An accuracy of 0.01 and a loss of 0.005 are exactly `MIN_RATIO` times one of 0.
+    limits = [limit + error for limit in (0.005, 0.01) for error in (-1e-9, 1e-9)]
+    values = generator.choice([0, *limits, 0.2, 0.25, 0.9, math.nan, None], (2000, 2))
+    devices = [("en", [{} if x is None else {metric: x} for x in pair]) for pair in values]
     reports = [DeviceReport(("all",), compare_scores(config, scores)) for _, scores in devices]
 
     evaluation = evaluate_masked(config, devices, generator, is_check=True)
 
     counts, expected = list_paired_counts(evaluation), sum_reports(config, reports)["all"][metric]
-    assert counts["all"][metric][:6] == counts["locale=en"][metric][:6] == expected[:6]
+    # Masked words do not tell a baseline's NaN from an interruption, so it excuses no failure.
+    omitted = [a for a, b in values if b is math.nan and a is not None and a is not math.nan]
+    count, worst = len(omitted), get_worst_value(config, metric)
+    assert count > 100
+    expected = np.subtract(expected, (count, 0, 0, count, 0, count, sum(omitted), count * worst, 0))
+    assert counts["all"][metric][:6] == counts["locale=en"][metric][:6] == tuple(expected[:6])
     assert counts["all"][metric][6:] == pytest.approx(expected[6:], rel=0.05)
 
 
