@@ -235,6 +235,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fine-tuned-transformer-lost-accuracy](bugs/fine-tuned-transformer-lost-accuracy.md): The rule for biased deltas slows a transformer that is fine-tuned with SGD
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [held-response-hides-invitation](bugs/held-response-hides-invitation.md): A device that was stopped after a prefetch gets no invitation to its next round
+- [installed-apps-overstate-changes-below-range](bugs/installed-apps-overstate-changes-below-range.md): Apps of 0.6.0 can mislead a secure guard if a locale has values on both sides of the minimum
 - [int8-copy-biases-converged-model](bugs/int8-copy-biases-converged-model.md): The int8 copy biases a converged regression
 - [javascript-follows-redirect](bugs/javascript-follows-redirect.md): The JavaScript client follows an HTTP redirect with its ticket
 - [javascript-retries-silent-node](bugs/javascript-retries-silent-node.md): The JavaScript client fails over to the aggregator that has just timed out
@@ -245,14 +246,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [lost-holder-disks-end-participation-limit](bugs/lost-holder-disks-end-participation-limit.md): Successive disk losses of key holders end a private job's participation limit
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
-- [private-gate-refuses-full-cohort](bugs/private-gate-refuses-full-cohort.md): A private default gate refuses a much better model with a full cohort
-- [private-guard-confirms-harm](bugs/private-guard-confirms-harm.md): A private guard takes an inconclusive check for a confirmation
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [query-generator-runs-on-loop-thread](bugs/query-generator-runs-on-loop-thread.md): A query function that is a generator runs on the event loop's thread
 - [recovered-holder-is-omitted-from-retries](bugs/recovered-holder-is-omitted-from-retries.md): After a key holder's disk is replaced, retries of that version tolerate no further restart
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
-- [secure-guard-pauses-below-range](bugs/secure-guard-pauses-below-range.md): A secure guard pauses for a small change below the metric's range
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [slot-state-fails-as-json](bugs/slot-state-fails-as-json.md): A `slot_state` that was stored as JSON cannot be decoded
 - [stored-slot-outlives-job-change](bugs/stored-slot-outlives-job-change.md): A device sleeps until its stored slot although its named jobs have changed
@@ -265,6 +263,7 @@ One entry per design decision. An entry names modules and figures as they were w
 ## Limits
 
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
+- [private-gate-refuses-full-cohort](bugs/private-gate-refuses-full-cohort.md): A private default gate refuses a much better model with a full cohort
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
@@ -587,6 +586,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [private-evaluation-counts-nan-as-midrange](bugs/private-evaluation-counts-nan-as-midrange.md): A private evaluation counted devices without a value as the middle of the range
 - [private-evaluation-miscounts-invalid-values](bugs/private-evaluation-miscounts-invalid-values.md): A private evaluation was biased if slow devices lacked a metric
 - [private-gate-passes-nan-model](bugs/private-gate-passes-nan-model.md): A private gate released a model that gave NaN on 2.5% of the devices
+- [private-guard-confirms-harm](bugs/private-guard-confirms-harm.md): A private guard took an inconclusive check for a confirmation
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
 - [private-job-stops-learning-after-rollback](bugs/private-job-stops-learning-after-rollback.md): A private job from a random model nearly stopped learning after a rollback or a repeated base
 - [private-secure-slices-shorten-mean](bugs/private-secure-slices-shorten-mean.md): A private secure job published a fraction of the mean delta
@@ -706,6 +706,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-average-first-round](bugs/secure-average-first-round.md): A secure job published nothing if its first updates were far below `clip_norm`
 - [secure-clip-norm-is-mispredicted](bugs/secure-clip-norm-is-mispredicted.md): A secure job with a fixed clip norm stalled after a lower rate, and clipped every update after a rollback
 - [secure-controls-hide-noise](bugs/secure-controls-hide-noise.md): A secure job with control variates counted pure noise
+- [secure-guard-pauses-below-range](bugs/secure-guard-pauses-below-range.md): A secure guard paused for a small change below the metric's range
 - [secure-job-counts-broken-app-version](bugs/secure-job-counts-broken-app-version.md): A secure job lifted its outlier limits for a broken app version
 - [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waited for a rollback after a lost sum
 - [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls dominated the norm

@@ -84,6 +84,31 @@ In 30 trials of `experiments.masked_gates`, the gates passed as often as before:
 | Four participations | 13.7 | 0.49 | 1 | 8 |
 
 The guard subtracts the noise's margin from the worse counts, and then runs its exact tests. Adding the variances would need about a sixth fewer harmed devices, but a second test for noised counts.
-A reference advances unless the worsening exceeds the noise: if noise could hold it, every private job would compare with version 0 for ever.
 
 The first attempt to widen a check's ranges changed only the descriptor. Its unit tests passed, and on a cluster every device declined, because the SDK compares them with the assignment's.
+
+## Undecided groups
+
+At first a reference advanced unless the worsening exceeded the noise, for fear that every private job would compare with version 0 for ever. That [confirmed harm](bugs/private-guard-confirms-harm.md).
+The fear was wrong: an improving model advances with an [anchor](paired-guard.md#one-metric-improves-while-another-declines), and an old reference of an unchanged model hides nothing.
+
+| Option | Result |
+|---|---|
+| Confirm unless the bound exceeds half of the locale | By calculation, it confirms harm to a fifth of a locale, for which a plain job pauses. |
+| Alert for every undecided locale | By calculation, every healthy job whose net count has a deviation over 4% of a locale would have an alert. |
+| Add up the counts of successive checks | Not built. It could pause after several checks, but stored counts are clipped, which biases a sum, and healthy checks would dilute later harm. |
+| **Confirm within a tenth, and alert beyond half** | Chosen. |
+
+Checks of 40 in which the locale's reference advanced, with eight equal locales and two metrics. Its harmed devices have four times the loss.
+
+| Job | Deviation of the net count | Harmed share | Advanced before | Advanced now | Alerts now | Pauses, before and now |
+|---|---|---|---|---|---|---|
+| Epsilon 2, four participations, 160 per locale | 45 | 0 | 39 | 0 | 40 | 0 |
+| | | 20% | 38 | 0 | 40 | 0 |
+| | | 40% | 35 | 0 | 40 | 0 |
+| | | 100% | 6 | 0 | 40 | 0 |
+| Epsilon 5, one participation, 450 per locale | 8.4 | 0 | 40 | 40 | 0 | 0 |
+| | | 20% | 0 | 0 | 0 | 0 |
+| | | 40% | 0 | 0 | 0 | 40 |
+
+The first alert ended only with a confirmation. A cohort of 600 per locale, which finds harm to a whole locale, then never ended it. Each check that repeats the comparison now replaces it.

@@ -136,7 +136,7 @@ groups:
         expr: max by (job_id) (rookfl_job_unconfirmed_version)
         labels: {severity: warning}
         annotations:
-          summary: "A metric of job {{ $labels.job_id }} was worse at version {{ $value }}, and the guard cannot confirm a regression."
+          summary: "A metric of job {{ $labels.job_id }} may be worse at version {{ $value }}, and the guard cannot confirm a regression."
       - alert: RookflAttemptsAbandoned
         expr: max by (job_id) (increase(rookfl_rounds_total{outcome="abandoned"}[30m])) > 2.5
         labels: {severity: warning}

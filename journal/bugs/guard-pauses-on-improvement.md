@@ -9,7 +9,7 @@ An independent tester (a model) set `loss = [3, 12]`. When one locale's loss fel
 **Fix.** A check ranks every finite value, and only clamps the values of its message. Masked devices apply the range themselves, so a check's plan widens it on both sides, by its width or its largest absolute bound.
 In a plain evaluation, a baseline beyond the better end [keeps its value](clamped-baseline-hides-harm.md) if the candidate is valid.
 
-**Cost and limits.** A masked check's range is at least three times as wide, which adds noise to its means but not to its counts. In it, any change between two values below the job's minimum [counts as large](secure-guard-pauses-below-range.md).
+**Cost and limits.** A masked check's range is at least three times as wide, which adds noise to its means but not to its counts. In it, any change between two values below the job's minimum [counted as large](secure-guard-pauses-below-range.md).
 A masked gate still omits a device whose baseline is beyond the better end, and reports their number: a wider range would triple its noise.
 
 **Test.** `test_improvement_beyond_the_range_is_no_regression` in `tests/unit/core/quality/test_guard.py`. `test_check_ranks_values_beyond_the_range` and

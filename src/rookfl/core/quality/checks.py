@@ -5,7 +5,7 @@ In a secure job it is an evaluation round instead (journal/masked-evaluations.md
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import structs
 
@@ -28,6 +28,8 @@ _PERIODIC_FRACTION = 0.2
 _MAX_REFERENCE_COUNT, _MAX_REFERENCE_VERSION_COUNT = 128, 14
 # A group that no check measures for this long is retired. It exceeds a day of 20-second rounds.
 _MAX_ABSENT_ROUND_COUNT = 5000
+# An undecided group raises an alert if the noise could hide harm to over this share of it.
+_MAX_UNDECIDED_SHARE = 0.5
 
 _SCORE_SHORTAGE = "too few of its devices sent scores, for which an app needs can_evaluate"
 _MASKED_CHECK = "a job with [secure_aggregation] needs an evaluation round, and none has tested it"
@@ -140,13 +142,24 @@ def conclude_check(
     pooled = paired_scores.select_pooled_groups(
         sums, measured, state.references.keys() - known_groups
     )
-    references = _update_references(config, state, measured, pooled, harmed, is_complete)
+    undecided = paired_scores.find_undecided_groups(sums, measured | pooled)
+    oldest_version = get_reference_version(state, state.references)
+    if undecided and harmed:
+        # All devices have scored `oldest_version`, and no later one is confirmed for all groups.
+        state = _set_references(state, harmed, oldest_version)
+    references = _update_references(config, state, measured, pooled, harmed, undecided, is_complete)
     regression = _describe_regression(state, check, measured, pooled, harmed) if harmed else None
+    noise_alert = (
+        None if harmed else _create_noise_alert(check, oldest_version, measured, undecided)
+    )
     state = structs.replace(state, check=None, references=_merge_references(state, references))
 
     def is_tested(rise: Rise | None) -> bool:
         if regression or rise is None or check.candidate_version < rise.version:
             return regression is not None
+        if not rise.metric and rise.group != ALL_DEVICES:
+            # It is an earlier `noise_alert`, and this check has repeated its comparison.
+            return rise.group in measured and oldest_version <= rise.previous_version
         # A group with a small share has been tested in its pool.
         counts = sums.get(rise.group, {}).get(rise.metric, ScoreCounts())
         return counts.scored_count >= config.min_metric_group_size
@@ -157,6 +170,7 @@ def conclude_check(
         state = structs.replace(state, rise=None, due_versions=())
     if not state.due_versions:
         state = _raise_alert(state, _SCORE_SHORTAGE)
+    state = structs.replace(state, alert=state.alert or noise_alert)
     state = _start_check(config, state, latest_version)
     has_anchors = any(item.anchor_version is not None for item in references.values())
     if (
@@ -217,6 +231,7 @@ def _update_references(
     measured: GroupCounts,
     pooled: GroupCounts,
     harmed: Mapping[str, str],
+    undecided: Collection[str],
     is_complete: bool,
 ) -> dict[str, Reference]:
     """Return the references that the running check has tested."""
@@ -229,6 +244,7 @@ def _update_references(
         tested_group = format_pool(group) if group in pooled else group
         tests = [counts[key] for key in (group, tested_group) if key in counts]
         is_confirmed = bool(tests) and all(map(paired_scores.is_confirmed, tests))
+        is_confirmed &= group not in undecided and tested_group not in undecided
         reference = _get_reference(state, group)
         version, anchor_version = reference.version, reference.anchor_version
         is_harmed = reference.is_harmed and group in state.references
@@ -246,6 +262,27 @@ def _update_references(
         measured_round = state.round_count if tests else reference.measured_round
         references[group] = Reference(version, measured_round, is_harmed, anchor_version)
     return references
+
+
+def _set_references(state: GuardState, groups: Iterable[str], version: int) -> GuardState:
+    changed = {key: structs.replace(_get_reference(state, key), version=version) for key in groups}
+    return structs.replace(state, references=state.references | changed)
+
+
+def _create_noise_alert(
+    check: Check,
+    reference_version: int,
+    measured: GroupCounts,
+    undecided: Mapping[str, tuple[float, str]],
+) -> UnconfirmedAlert | None:
+    group = max(filter(measured.__contains__, undecided), key=undecided.__getitem__, default=None)
+    if group is None or undecided[group][0] <= _MAX_UNDECIDED_SHARE:
+        return None
+    cause = (
+        f"the key holders' noise could hide a much worse {undecided[group][1]} on over "
+        f"{_MAX_UNDECIDED_SHARE:.0%} of a locale's devices; raise cohort_size"
+    )
+    return UnconfirmedAlert("", group, reference_version, check.candidate_version, cause)
 
 
 def _raise_alert(state: GuardState, cause: str) -> GuardState:

@@ -92,13 +92,14 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
             "min_metric_group_size, and has no mean; raise cohort_size or min_locale_share"
         )
     for name, scores in metrics.items():
-        causes = list(_check_failure_counts(gate, scores, min_size))
+        causes: list[str] = []
         if sign := config.metric_signs.get(name):
             causes += _check_means(gate, scores, sign, min_size, len(metrics))
         elif any(any(_check_means(gate, scores, s, min_size, len(metrics))) for s in (1, -1)):
             causes.append(f'may have changed; set metric_goals.{name} to "min" or "max"')
-        if causes and is_noised:
-            causes[:0] = _check_resolution(gate, scores, min_size)
+        # If the means pass, the failure counts name a lower tolerance than an equal model needs.
+        noise_causes = _check_resolution(gate, scores, min_size) if causes and is_noised else ()
+        causes[:0] = *noise_causes, *_check_failure_counts(gate, scores, min_size)
         failures += [f"{name} {cause}" for cause in causes]
     shares = {group.name: group.fleet_share for group in evaluation.underrepresented_groups or ()}
     # Each other cause is more specific than that a group lacks a test.
@@ -313,9 +314,18 @@ def _check_failure_counts(gate: Gate, scores: MetricScores, min_size: float) -> 
         if added_count > limit:
             yield f"is missing, not finite or out of range on {added_count} more devices{scope}"
         elif deviation and bound > max_share * device_count:
+            cohort_factor = _compute_resolvable_share(counts) / max_share
+            cohort_size = math.ceil(cohort_factor * overall.invited_count)
+            remedy = (
+                f"raise cohort_size to {cohort_size}" if cohort_factor > 1 else "evaluate again"
+            )
+            if bound < device_count:
+                tolerance = math.floor(1000 * bound / device_count / factor + 1) / 1000
+                remedy += f", or accept that many with this evaluation and tolerance {tolerance:g}"
             yield (
                 f"may be missing, not finite or out of range on over {100 * max_share:g}% of the "
-                f"devices{scope}: the key holders' noise allows {bound:.0f} of {device_count}"
+                f"devices{scope}: the key holders' noise allows {bound:.0f} of {device_count} "
+                f"({remedy})"
             )
         else:
             continue
@@ -325,6 +335,12 @@ def _check_failure_counts(gate: Gate, scores: MetricScores, min_size: float) -> 
 
 def _compute_noise_margin(counts: GroupCounts, tail_probability: float) -> float:
     return -NormalDist().inv_cdf(tail_probability) * (counts.noise_deviation or 0.0)
+
+
+def _compute_resolvable_share(counts: GroupCounts) -> float:
+    """Return the least limit on the share of failures that a model without any passes reliably."""
+    margins = (_compute_noise_margin(counts, tail) for tail in (_INTERVAL_TAIL, _POWER_TAIL))
+    return sum(margins) / _count_compared_devices(counts)
 
 
 def _check_means(
@@ -379,11 +395,7 @@ def _check_resolution(gate: Gate, scores: MetricScores, min_size: float) -> Iter
         if group and group.difference and group.baseline and group.baseline.mean
     ]
     tolerances += [
-        sum(_compute_noise_margin(counts, tail) for tail in (_INTERVAL_TAIL, _POWER_TAIL))
-        / (
-            _count_compared_devices(counts)
-            * (1 if name == ALL_DEVICES else _GROUP_TOLERANCE_FACTOR)
-        )
+        _compute_resolvable_share(counts) / (1 if name == ALL_DEVICES else _GROUP_TOLERANCE_FACTOR)
         for name, counts in scores.counts.items()
         if counts.invited_count >= min_size
     ]

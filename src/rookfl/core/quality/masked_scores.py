@@ -34,6 +34,8 @@ from rookfl.core.secure.scores import (
     HIGHER,
     METRIC_LENGTH,
     MOMENT_FACTORS,
+    MUCH_HIGHER,
+    MUCH_LOWER,
     decode_score_plan,
 )
 from rookfl.core.secure.slices import select_slice
@@ -132,7 +134,8 @@ def summarize_masked_scores(
             _check_slice(item)
         arguments = score_plan.metric_ranges[name], has_baseline, omitted_size
         scores = results[name] = _summarize_metric(config, slices, *arguments)
-        if name in score_plan.ratio_offsets:
+        if (offset := score_plan.ratio_offsets.get(name)) is not None:
+            slices = {key: _limit_large_changes(item, offset) for key, item in slices.items()}
             groups = {format_group(LOCALE_DIMENSION, key): [item] for key, item in slices.items()}
             means = scores.list_groups() | {ALL_DEVICES: scores.overall}
             paired_counts = {
@@ -155,6 +158,25 @@ def list_paired_counts(evaluation: FleetEvaluation) -> paired_scores.GroupCounts
                 fields = *map(int, counts), candidate, baseline, variance
                 sums.setdefault(group, {})[name] = ScoreCounts._make(fields)
     return sums
+
+
+def _limit_large_changes(part: _Slice, ratio_offset: float) -> _Slice:
+    """Apps of release 0.6.0 count any change between two fractions below -`ratio_offset` as large.
+
+    Chebyshev's inequality bounds the devices above it, so no change that is large is removed.
+    """
+    words = part.words.copy()
+    weight, d, m = words[:3] / MOMENT_FACTORS[:3]
+    for index, (base, x, y) in zip((MUCH_HIGHER, MUCH_LOWER), _COMBINATIONS, strict=False):
+        mean = (x * d + y * m) / weight if weight > 0 else math.inf
+        if ratio_offset < 0 and len(part.weights) and (distance := -ratio_offset - base - mean) > 0:
+            # Of the words in the weighted sum of (x d + y m - mean)².
+            terms = mean * mean, -2 * mean * x, -2 * mean * y, x * x, y * y, 2 * x * y
+            factors = np.divide(terms, MOMENT_FACTORS)
+            error = _MAX_ERROR * math.hypot(*factors) * part.word_deviation
+            square_sum = max(0.0, factors @ words[:_MOMENT_COUNT] + error)
+            words[index] = min(words[index], square_sum / part.weights.min() / distance**2)
+    return part._replace(words=words)
 
 
 def _count_pairs(

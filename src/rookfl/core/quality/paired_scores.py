@@ -25,6 +25,8 @@ _MIN_NET_SHARE = 0.1
 # Of all the groups and metrics of a check together.
 _ALARM_SIGNIFICANCE = 1e-4
 _HOLD_SIGNIFICANCE = 0.01
+# In standard deviations of the noise. A smaller count of scores may come from no device at all.
+_MIN_REPORTED_COUNT = 4
 # This many devices are too few for the sign test, but suffice if every one is much worse.
 _MIN_UNANIMOUS_COUNT = 10
 # Of all devices. A few false reports could control a smaller group, so such groups are pooled.
@@ -59,9 +61,13 @@ class ScoreCounts(NamedTuple):
     def net_share(self) -> float:
         return (self.much_worse_count - self.much_better_count) / self.scored_count
 
+    def compute_noise_margin(self, significance: float) -> int:
+        """Return the count that the noise exceeds only with the probability `significance`."""
+        return math.ceil(-NormalDist().inv_cdf(significance) * math.sqrt(self.noise_variance))
+
     def discount_noise(self, significance: float) -> "ScoreCounts":
-        """Lower the worse counts by a margin that the noise exceeds only with `significance`."""
-        margin = math.ceil(-NormalDist().inv_cdf(significance) * math.sqrt(self.noise_variance))
+        """Lower the worse counts by `compute_noise_margin(significance)`."""
+        margin = self.compute_noise_margin(significance)
         return self._replace(
             worse_count=max(0, self.worse_count - margin),
             much_worse_count=max(0, self.much_worse_count - margin),
@@ -194,11 +200,35 @@ def find_harmed_groups(config: JobConfig, measured: GroupCounts) -> dict[str, st
 
 
 def is_confirmed(metrics: Mapping[str, ScoreCounts]) -> bool:
-    """Return whether the candidate replaces a group's reference.
+    """Return whether the candidate replaces the reference of a group that is not undecided.
 
     Any consistent worsening keeps the reference, so that a slow decline accumulates against it.
     """
     return not any(map(_has_worsened, metrics.values()))
+
+
+def find_undecided_groups(sums: GroupCounts, groups: GroupCounts) -> dict[str, tuple[float, str]]:
+    """Return the `groups` whose harm the noise could hide, with the largest net share and metric.
+
+    `ALL_DEVICES` is omitted, because each device of a noised check is in a locale's group too.
+    """
+    overall = sums.get(ALL_DEVICES, {})
+    # If the noise could explain the scores of every metric, it could also hide those of any.
+    reported = {
+        name
+        for name, counts in overall.items()
+        if counts.scored_count > _MIN_REPORTED_COUNT * math.sqrt(counts.noise_variance)
+    } or overall.keys()
+    undecided = {}
+    for group in sorted(groups.keys() - {ALL_DEVICES}):
+        bounds = [
+            (item.net_share + margin / item.scored_count, name)
+            for name, item in groups[group].items()
+            if name in reported and (margin := item.compute_noise_margin(_HOLD_SIGNIFICANCE))
+        ]
+        if bounds and max(bounds)[0] > _MIN_NET_SHARE:
+            undecided[group] = max(bounds)
+    return undecided
 
 
 def has_improved(metrics: Mapping[str, ScoreCounts]) -> bool:

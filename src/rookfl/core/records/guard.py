@@ -3,6 +3,8 @@
 import msgspec
 from msgspec import Struct
 
+from rookfl.core.records.quality import ALL_DEVICES
+
 
 class Trend(Struct, frozen=True, array_like=True):
     """The mean of a metric over rounds. A level is from `compute_level`, so higher is worse."""
@@ -31,7 +33,7 @@ class Rise(Struct, frozen=True):
 
 
 class UnconfirmedAlert(Rise, frozen=True):
-    """A rise that no paired scores have tested. With an empty `metric`, a comparison is lost."""
+    """A rise that no paired scores have tested. With an empty `metric`, a check has no verdict."""
 
     cause: str
 
@@ -39,15 +41,15 @@ class UnconfirmedAlert(Rise, frozen=True):
     def summary(self) -> str:
         """Names no group, which only the operators of a private job may read."""
         if not self.metric:
-            return str(self)
-        return f"{self.metric} was worse at version {self.version}, unconfirmed: {self.cause}"
-
-    def __str__(self) -> str:
-        if not self.metric:
             return (
                 f"the guard cannot compare version {self.version} with version "
                 f"{self.previous_version}: {self.cause}"
             )
+        return f"{self.metric} was worse at version {self.version}, unconfirmed: {self.cause}"
+
+    def __str__(self) -> str:
+        if not self.metric:
+            return self.summary + ("" if self.group == ALL_DEVICES else f" (group {self.group})")
         return (
             f"the mean {self.metric} of group {self.group} worsened between versions "
             f"{self.previous_version} and {self.version}, and the guard cannot confirm a "

@@ -40,7 +40,7 @@ class ScorePlan(TaskPlan, frozen=True, kw_only=True, forbid_unknown_fields=True)
     metric_ranges: dict[str, tuple[float, float]]
     training: TrainingSettings
     # For the regression guard. A fraction is much higher than another if, with the metric's
-    # offset added to both, it is over `min_ratio` times as high.
+    # offset added to both, it is over `min_ratio` times as high. A negative sum counts as 0.
     ratio_offsets: dict[str, float]
     min_ratio: float
 
@@ -98,7 +98,7 @@ def encode_score_words(
             moments = np.multiply(MOMENT_FACTORS, (1, d, m, d * d, m * m, d * m))
             row[: len(moments)] = moments * weight / plan.max_weight
             if d and (offset := plan.ratio_offsets.get(name)) is not None:
-                is_much = max(a, b) + offset > plan.min_ratio * (min(a, b) + offset)
+                is_much = max(a, b) + offset > plan.min_ratio * max(0.0, min(a, b) + offset)
                 row[[HIGHER, MUCH_HIGHER] if d > 0 else [LOWER, MUCH_LOWER]] = 1, is_much
         elif a is None and b is None:
             row[BOTH_INVALID if any(name in metrics for metrics in pair) else ABSENT] = 1

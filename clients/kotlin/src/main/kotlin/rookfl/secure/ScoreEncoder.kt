@@ -86,7 +86,8 @@ internal class ScoreEncoder(
                     val (low, high) = listOf(a, b).sorted().map { it + ratioOffsets.getDouble(name) }
                     val wordIndex = start + if (d > 0) HIGHER else LOWER
                     values[wordIndex] = 1.0
-                    if (high > plan.getDouble("min_ratio") * low) values[wordIndex + 2] = 1.0
+                    val limit = plan.getDouble("min_ratio") * maxOf(0.0, low)
+                    if (high > limit) values[wordIndex + 2] = 1.0
                 }
             } else if (a == null && b == null) {
                 values[start + if (pair.any { name in it }) BOTH_INVALID else ABSENT] = 1.0
