@@ -8,7 +8,7 @@ A developer (a model) had [recorded this](../random-start.md#the-slow-start-was-
 
 **Fix.** That guess is deleted. Only an accuracy above 0 shows that an app measures one. `core/legacy/format_6.py` keeps the rule to verify stored versions.
 
-**Cost.** A random model whose first round has no correct guess starts at the safe rate. That needs a small round or a large vocabulary. Such a start once left an LSTM 0.7 points behind at round 10.
+**Cost.** A random model whose first round has no correct guess starts at the safe rate. That needs a small round or a large vocabulary. Such a start once left an LSTM 0.7 points behind at round 10, and [delays a cohort of 30 by about ten rounds](random-model-without-correct-guess-starts-slowly.md).
 
 A model still starts fast if it reports an accuracy between 0 and 2%, with a loss at chance level, and no matrix looks trained. By its own metric, it then has little to lose.
 

@@ -119,7 +119,7 @@ def test_litert_trains_the_keyboard_lstm(tmp_path, run_command, train_example):
     copy_example("litert", tmp_path)
     run_command(sys.executable, "-m", "rookfl", "model", "--architecture=lstm", "rt.safetensors")
     # The untrained model has 7.6.
-    assert train_example("rt", "keyboard")["loss"] < 6
+    assert train_example("rt", "keyboard")["loss"] < 5.8
 
 
 @pytest.mark.skipif(not FLOWER_PYTHON.exists(), reason="`make test` creates build/flower")
