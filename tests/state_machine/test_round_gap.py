@@ -5,8 +5,13 @@ import asyncio
 import pytest
 
 from rookfl.aggregator.uploads.handler import Upload
+from rookfl.coordinator.leader.training_task import TrainingTask
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.devices.readiness import MemberStatus, Readiness, ReadyReport
 from rookfl.protocol.errors import RefusalError
 from tests.state_machine.devices import JOB_ID, SlowBody
+from tests.state_machine.environment import NODE_TIMEOUT_SECONDS
+from tests.state_machine.invited_fleet import run_fleet
 from tests.state_machine.scenarios import run_scenario
 from tests.state_machine.schedule import CONFIG
 from tests.state_machine.single_round import BODY, open_round
@@ -55,3 +60,51 @@ def test_upload_that_ends_after_the_deadline_is_not_counted_and_its_buffer_is_fr
         assert buffers.reserved_size == 0
 
     run_scenario(check_cluster)
+
+
+def delay_stores(monkeypatch, delay_seconds):
+    """Return the list that gets the version of each store."""
+    store_publication, versions = BlobReplicator.store_publication, []
+
+    async def store_slowly(replicator, job, publication, *arguments):
+        versions.append(publication.record.version)
+        await asyncio.sleep(delay_seconds)
+        return await store_publication(replicator, job, publication, *arguments)
+
+    monkeypatch.setattr(BlobReplicator, "store_publication", store_slowly)
+    return versions
+
+
+def test_slow_store_is_not_repeated_and_its_version_has_a_recent_time(monkeypatch):
+    async def check_fleet(fleet):
+        versions = delay_stores(monkeypatch, 15)
+        fleet.add_devices(CONFIG.cohort_size)
+        job = await fleet.wait_for_version(1)
+        assert versions == [1]
+        assert asyncio.get_running_loop().time() - job.latest.published_unix_time < 1
+
+    run_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("has_late_report", [False, True])
+def test_plan_outlasts_a_slow_store_unless_a_member_reports_meanwhile(monkeypatch, has_late_report):
+    plan_round, plans = TrainingTask.plan_round, []
+
+    async def record_plan(task, job, latest, cohort):
+        plans.append((job.latest.version, cohort))
+        return await plan_round(task, job, latest, cohort)
+
+    async def check_fleet(fleet):
+        fleet.add_devices(4 * CONFIG.cohort_size)
+        await fleet.wait_for_invited_round()
+        delay_stores(monkeypatch, 3 * NODE_TIMEOUT_SECONDS)
+        monkeypatch.setattr(TrainingTask, "plan_round", record_plan)
+        await fleet.wait_until(lambda job: plans)
+        [(version, cohort)] = plans
+        if has_late_report:
+            statuses = {next(iter(cohort.strata)): MemberStatus(ReadyReport(123.0), True)}
+            cohort.add_reply("", Readiness(statuses=statuses), asyncio.get_running_loop().time())
+        await fleet.wait_until(lambda job: job.latest.version == version and job.active_round)
+        assert [version for version, _ in plans] == [version] * (1 + has_late_report)
+
+    run_fleet(check_fleet)

@@ -49,6 +49,8 @@ class TrackedCohort:
         self.max_active_count = 0
         # The local time since which too many members have left, until that cancels the round.
         self.departed_since = math.inf
+        # The local time at which a member's report last changed.
+        self.reported_at = -math.inf
         # By the aggregator's instance: its last reply.
         self.replies: dict[str, Readiness] = {}
         # With the same keys: the local time of the first collection that has had no reply since.
@@ -77,6 +79,8 @@ class TrackedCohort:
             known = self._statuses.get(pseudonym)
             # Another aggregator may have a later status of the device.
             if known and _rank_status(status) >= _rank_status(known):
+                if status.report != known.report:
+                    self.reported_at = now
                 self._statuses[pseudonym] = status
                 if status.has_prefetched:
                     self._downloading_members.pop(pseudonym, None)

@@ -45,6 +45,7 @@ _SETTLING_SECONDS = 0.3
 class _EarlyPlan(NamedTuple):
     # The job as it will be after the publication.
     job: Job
+    # In local time.
     started_at: float
     # Its result is None if the cohort was not ready.
     planning: asyncio.Task[TaskPlan | None]
@@ -84,22 +85,24 @@ class RoundOpener:
         if job.invited_rounds:
             self._select_protocol(job).start_setup(job, job.invited_rounds[0])
             planning = start_task(plan_if_ready(job.invited_rounds[0]))
-            self._early_plan = _EarlyPlan(job, self._view.clock.get_time(), planning)
+            self._early_plan = _EarlyPlan(job, asyncio.get_running_loop().time(), planning)
 
     def discard_plan(self) -> None:
         if self._early_plan:
             self._early_plan.planning.cancel()
         self._early_plan = None
 
-    async def _take_early_plan(self, job: Job, round_: Round) -> TaskPlan | None:
-        """Return it unless its inputs have changed, or later reports have had time to arrive."""
+    async def _take_early_plan(
+        self, job: Job, round_: Round, cohort: TrackedCohort
+    ) -> TaskPlan | None:
+        """Return it unless its inputs have changed. A recent plan also outlasts later reports."""
         try:
             if (early := self._early_plan) is None:
                 return None
             if (
-                (early.job.latest, early.job.config) != (job.latest, job.config)
-                or early.job.invited_rounds[0] != round_
-                or self._view.clock.get_time() > early.started_at + self._view.timeout_seconds
+                early.job.latest.manifest_digest != job.latest.manifest_digest
+                or (early.job.config, early.job.invited_rounds[0]) != (job.config, round_)
+                or self._has_later_reports(early, cohort)
             ):
                 return None
             with contextlib.suppress(UnavailableError):
@@ -107,6 +110,10 @@ class RoundOpener:
             return None
         finally:
             self.discard_plan()
+
+    def _has_later_reports(self, early: _EarlyPlan, cohort: TrackedCohort) -> bool:
+        age_seconds = asyncio.get_running_loop().time() - early.started_at
+        return cohort.reported_at >= early.started_at and age_seconds > self._view.timeout_seconds
 
     async def open_round(self, snapshot: Snapshot, job: Job) -> None:
         """Advance the first invited round, or else the selecting one."""
@@ -186,7 +193,7 @@ class RoundOpener:
         """`unstored_cohort` is None for an invited round."""
         protocol, timer = self._select_protocol(job), StepTimer()
         protocol.start_setup(job, round_)
-        early_plan = await self._take_early_plan(job, round_)
+        early_plan = await self._take_early_plan(job, round_, cohort)
         plan, device_classes, budget = early_plan or await self._plan_round(job, cohort, task)
         budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
         try:

@@ -178,9 +178,8 @@ class VersionPreparer:
                 job, heads, value_count, self._plugin_process
             )
             timer.end_step("derive")
-            record = transitions.set_publication_time(
-                publication.record, self._view.get_unix_time()
-            )
+            derived_at = self._view.get_unix_time()
+            record = transitions.set_publication_time(publication.record, derived_at)
             record = set_copy_spacing(record, active.budget)
             self._prepare_next_round(job, heads, record, publication.blobs[record.manifest_digest])
             expected = await self._replicator.store_publication(job, publication, confirmations)
@@ -188,6 +187,9 @@ class VersionPreparer:
             for task in confirmations.values():
                 task.cancel()
         timer.end_step("store")
+        if (unix_time := self._view.get_unix_time()) > derived_at + _MAX_RECORD_AGE_SECONDS / 2:
+            # No blob has this time. An expired record would repeat the store that has delayed it.
+            record = transitions.set_publication_time(record, unix_time)
         logger.info("job %s: round %d preparation seconds: %s", job.job_id, active.round_id, timer)
         return PreparedVersion(record, levels, sum_progress(heads), expected)
 
