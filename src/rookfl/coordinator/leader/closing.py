@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 # In multiples of node_timeout_seconds.
 _DRAIN_TIMEOUT_FACTOR = 2
 _HOLDER_TIMEOUT_FACTOR = 10
+_TARGET_TIMEOUT_FACTOR = 0.5
 
 
 class RoundCloser:
@@ -101,10 +102,13 @@ class RoundCloser:
 
     async def _reassign_shards(self, snapshot: Snapshot, job: Job, heads: list[ShardHead]) -> None:
         aggregators = snapshot.get_owner_candidates(job.job_id)
+        # The nodes of a lost site time out one after another.
+        recent_instances = self._view.detector.get_live_instances(_TARGET_TIMEOUT_FACTOR)
+        targets = {k: node for k, node in aggregators.items() if k in recent_instances}
         heads, moved = list(heads), {}
         for head in heads:
             if aggregators and head.owner not in aggregators and has_live_holder(snapshot, head):
-                heads[head.index] = transitions.reassign_shard(head, heads, aggregators)
+                heads[head.index] = transitions.reassign_shard(head, heads, targets or aggregators)
                 moved[format_head_key(head)] = heads[head.index]
                 logger.info(
                     "moving %s from %s to %s",
