@@ -1,6 +1,7 @@
 """Work that a node must give up once it has become pointless (journal/faults-found.md)."""
 
 import asyncio
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from rookfl.aggregator.uploads.handler import Upload
 from rookfl.core.records.identifiers import BlobId
 from rookfl.protocol.device import CheckIn
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.versions import VersionIndex
 from rookfl.tensors import encode_tensors
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History, SlowBody
 from tests.state_machine.environment import ETCD
@@ -58,3 +60,16 @@ def test_pruned_model_is_not_reported_as_lost(caplog):
 
     run_scenario(check_cluster)
     assert "intact copy" not in caplog.text
+
+
+def test_scrub_reports_the_failed_transaction_and_no_missing_page():
+    async def check_cluster(environment):
+        host = environment.get_hosts("coordinator")[0]
+        job, error = host.view.snapshot.jobs[JOB_ID], UnavailableError("etcd gave no answer")
+        with (
+            mock.patch.object(VersionIndex, "read_version", side_effect=error),
+            pytest.raises(UnavailableError, match="etcd gave no answer"),
+        ):
+            await host.service._recovery._read_page(job, 0)
+
+    run_scenario(check_cluster)

@@ -457,8 +457,12 @@ class BlobRecovery:
             page = await self._versions.read_page(job, page_index)
         except MissingVersionError:
             page = await self._rebuild_page(job, page_index)
-        except UnavailableError:
-            page_id = await self._versions.read_page_id(job, page_index)
+        except UnavailableError as error:
+            try:
+                page_id = await self._versions.read_page_id(job, page_index)
+            except MissingVersionError:
+                # The page is still in etcd, so `error` is that of a transaction.
+                raise error from None
             if not await self._is_blob_lost(page_id):
                 raise
             return []
