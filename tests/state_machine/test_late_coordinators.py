@@ -210,3 +210,22 @@ def test_job_moves_to_a_slow_coordinator_if_no_other_reaches_its_aggregators(mon
         assert get_job_leader_name(portfolio, "job-00") == slow.name
 
     run_portfolio(1, check_cluster)
+
+
+def test_job_gets_other_aggregators_if_no_coordinator_reaches_its_own():
+    async def check_cluster(portfolio):
+        names = (await wait_for_selection(portfolio, "job-00")).aggregator_names
+        hosts = portfolio.get_hosts("coordinator")
+        portfolio.blocked_links |= {(host.name, name) for host in hosts for name in names}
+        await asyncio.sleep(2 * VERSION_SECONDS + len(hosts) * 15 * NODE_TIMEOUT_SECONDS)
+        job = portfolio.get_snapshot().jobs["job-00"]
+        assert set(job.aggregator_names).isdisjoint(names)
+        # The sums of a round that had opened on those aggregators are unreachable.
+        assert sum(bool(round_.abandon_reason) for round_ in job.ended_rounds) <= 1
+        assert [round_.phase for round_ in job.ended_rounds[-2:]] == ["published"] * 2
+
+        portfolio.blocked_links.clear()
+        await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+        assert not hosts[0].view.snapshot.set_aside_instances
+
+    run_portfolio(1, check_cluster)

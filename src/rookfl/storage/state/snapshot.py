@@ -13,7 +13,7 @@ from rookfl.core.placement import overload, shares
 from rookfl.core.placement.assignments import JobAssignment
 from rookfl.core.placement.job_aggregators import plan_job_aggregators
 from rookfl.core.privacy.floor import PrivacyFloor
-from rookfl.core.records.health import LOSSY, SLOW, NodeHealth
+from rookfl.core.records.health import LOSSY, SLOW, UNREACHABLE, NodeHealth
 from rookfl.core.records.identifiers import Role
 from rookfl.core.records.rounds import Progress
 from rookfl.core.rounds.blocking import format_reason
@@ -148,7 +148,7 @@ class Snapshot:
                 heartbeat.health or NodeHealth(), impairment=self.get_impairment(node)
             )
             for instance, node in self.get_ready_nodes(role).items()
-            if (heartbeat := self.heartbeats[node.name]).health or heartbeat.isolation
+            if (heartbeat := self.heartbeats[node.name]).health or self.get_impairment(node)
         }
 
     @cached_property
@@ -163,6 +163,16 @@ class Snapshot:
             and (health := self.heartbeats[node.name].health)
             and health.impairment in (SLOW, LOSSY)
         }
+
+    @cached_property
+    def _unreachable_aggregators(self) -> set[str]:
+        """The instances that no ready coordinator reaches, unless that holds for all of them."""
+        nodes = self.get_ready_nodes("coordinator").values()
+        lists = [self.heartbeats[node.name].unreachable_instances for node in nodes]
+        if not (lists and all(lists)) or self.is_overloaded:
+            return set()
+        instances = set(self.live_aggregators).intersection(*lists)
+        return instances if len(instances) < len(self.live_aggregators) else set()
 
     @cached_property
     def weights(self) -> Mapping[str, float]:
@@ -250,6 +260,8 @@ class Snapshot:
     def get_impairment(self, node: Node) -> str | None:
         if node.instance not in self.live_nodes:
             return None
+        if node.instance in self._unreachable_aggregators:
+            return UNREACHABLE
         health, isolation = self.heartbeats[node.name].health, self.heartbeats[node.name].isolation
         if isolation or health is None:
             return isolation
