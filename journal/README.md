@@ -253,6 +253,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
+- [silent-dropouts-cost-a-deadline](bugs/silent-dropouts-cost-a-deadline.md): A round that silent dropouts leave below its quorum waits for its whole deadline
 - [slot-state-fails-as-json](bugs/slot-state-fails-as-json.md): A `slot_state` that was stored as JSON cannot be decoded
 - [stored-slot-outlives-job-change](bugs/stored-slot-outlives-job-change.md): A device sleeps until its stored slot although its named jobs have changed
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
@@ -413,6 +414,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [external-etcd-damage-is-not-reported](bugs/external-etcd-damage-is-not-reported.md): Nothing reported a damaged member of an external etcd
 - [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
 - [failed-disk-blocks-artifact-releases](bugs/failed-disk-blocks-artifact-releases.md): One coordinator's failed disk blocked every release that has a file
+- [failing-job-shows-running](bugs/failing-job-shows-running.md): `job status` showed no reason while a job's rounds were abandoned again and again
 - [fast-rounds-delay-rollback](bugs/fast-rounds-delay-rollback.md): `job rollback` retried for long if rounds took under a second
 - [fault-test-checks-were-weakened](bugs/fault-test-checks-were-weakened.md): Checks of the fault test had become weaker than in 0.5.0
 - [fetch-changes-output-permissions](bugs/fetch-changes-output-permissions.md): A fetch changed the owner and mode of an existing file
@@ -482,6 +484,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [javascript-training-blocks-lease](bugs/javascript-training-blocks-lease.md): A round was abandoned while all of its JavaScript devices were training
 - [javascript-trains-unverified-prefetch](bugs/javascript-trains-unverified-prefetch.md): The JavaScript client trained on bytes whose digest it had not checked
 - [job-delete-erases-previous-release](bugs/job-delete-erases-previous-release.md): `job delete` erased the release that a withdrawal would restore
+- [job-keeps-aggregators-that-no-coordinator-reaches](bugs/job-keeps-aggregators-that-no-coordinator-reaches.md): A job kept aggregators that no coordinator reached
 - [keras-attribute-order-swaps-weights](bugs/keras-attribute-order-swaps-weights.md): The Keras adapter swapped two layers if an app assigned them in another order
 - [keras-bidirectional-names-change](bugs/keras-bidirectional-names-change.md): A Keras model with `Bidirectional` loaded only into its first instance
 - [keras-drops-raw-torch-tensors](bugs/keras-drops-raw-torch-tensors.md): The Keras adapter omitted PyTorch tensors that have no Keras variable

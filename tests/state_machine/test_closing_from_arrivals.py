@@ -12,6 +12,7 @@ from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import pipeline
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.job_records import load_job
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.budgeted_fleet import (
     BUDGETED_CONFIG,
     COHORT_SIZE,
@@ -37,6 +38,19 @@ def test_missed_quorum_with_silent_devices_costs_the_deadline():
         assert [round_.update_count < QUORUM for round_ in rounds] == [0, 1, 1, 0, 1]
         abandoned = [round_ for round_ in rounds if round_.phase is Phase.ABANDONED]
         assert list_open_seconds(abandoned) == pytest.approx([DEADLINE_SECONDS] * 3, abs=1)
+
+    run_fleet(check_fleet)
+
+
+@mark_known_bug("silent-dropouts-cost-a-deadline")
+def test_waiting_devices_make_up_for_silent_dropouts_before_the_deadline():
+    async def check_fleet(fleet):
+        fleet.get_finisher_count = lambda round_id: QUORUM - (round_id == 2)
+        job = await fleet.wait_until(lambda job: job.latest.version == 2)
+
+        first, *_, last = job.ended_rounds
+        with expect_bug():
+            assert last.phase_started_at - first.phase_started_at < DEADLINE_SECONDS / 2
 
     run_fleet(check_fleet)
 

@@ -230,6 +230,8 @@ class JobStatus(Struct, frozen=True):
     gate_baselines: History = ()
     # Likewise: other jobs' releases take some of its devices, so the comparisons need `is_gate`.
     has_overriding_releases: bool = False
+    # Why a `running` job cannot publish: its attempts are abandoned, or no aggregator is ready.
+    failure_reason: str | None = None
 
     @property
     def numbering(self) -> VersionNumbering:

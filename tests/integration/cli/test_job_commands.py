@@ -84,6 +84,23 @@ async def test_status_warns_when_clip_norm_limits_most_updates(create_job, run_c
     assert "norm is 2, and clip_norm limits it to 0.5" in run_command("job", "status", job.job_id)
 
 
+async def test_status_names_the_reason_while_attempts_are_abandoned(create_job, run_command):
+    job = await create_job(cohort_size=1, quorum=1, model={"w": [100]})
+    for _ in range(2):
+        await job.open_round()
+        await job.report_updates()
+        await job.wait_for_round_end()
+    await job.open_round()
+    status = await job.operator.get_job(job.job_id)
+    assert status.state == "running"
+    assert status.ended_rounds[-1].abandon_reason in status.failure_reason
+    assert f"failing: {status.failure_reason}; round 3" in run_command("job", "status", job.job_id)
+
+    await job.report_updates(({"w": [1]}, 1))
+    status, _ = await job.wait_for_round_end()
+    assert (status.latest.version, status.failure_reason) == (1, None)
+
+
 def test_create_names_the_cause_of_each_error(run_command, tmp_path):
     (tmp_path / "model.safetensors").write_bytes(encode_values({"w": [1]}))
     (tmp_path / "job.toml").write_text("qourum = 3")

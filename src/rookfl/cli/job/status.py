@@ -245,6 +245,13 @@ def format_state(job: JobStatus) -> str:
     if job.blocked_reason:
         reason = escape_line(job.blocked_reason)
         return f"{'paused; ' if job.state == 'paused' else ''}blocked: {reason}"
+    activity = _format_activity(job)
+    if job.failure_reason:
+        return f"failing: {escape_line(job.failure_reason)}; {activity}"
+    return activity
+
+
+def _format_activity(job: JobStatus) -> str:
     if round_ := job.active_round:
         return (
             f"{'pausing; ' if job.state == 'paused' else ''}"

@@ -320,6 +320,8 @@ def _describe_obstacle(job: JobStatus, is_training: bool) -> str:
     """A paused job still evaluates. The quotes escape what could control a terminal."""
     if job.blocked_reason:
         return f"job {job.job_id!r} is blocked: {job.blocked_reason!r}"
+    if job.failure_reason:
+        return f"job {job.job_id!r} is failing: {job.failure_reason!r}"
     if job.active_round or job.invited_rounds:
         return ""
     if is_training and job.state == "paused":

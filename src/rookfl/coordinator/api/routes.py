@@ -17,6 +17,7 @@ from rookfl.coordinator.api.sources import (
     check_live_vocabulary,
     load_source_model,
 )
+from rookfl.coordinator.dashboard.health import find_failure_reason
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.routes import OPERATOR_KEY, ROLE_KEY
 from rookfl.coordinator.dashboard.summaries import summarize_jobs
@@ -266,7 +267,8 @@ class OperatorRoutes:
     async def _get_statuses(self, request: web.Request, jobs: list[Job]) -> list[dict[str, Any]]:
         snapshot, role = self._view.snapshot, request[ROLE_KEY]
         forecasts = await self._coordinator.forecaster.forecast_jobs(jobs)
-        return [_get_status(snapshot, role, *item) for item in zip(jobs, forecasts, strict=True)]
+        now, items = self._view.clock.get_time(), zip(jobs, forecasts, strict=True)
+        return [_get_status(snapshot, role, now, *item) for item in items]
 
     async def _get_job(self, request: web.Request) -> web.Response:
         job = await self._read_job(request)
@@ -362,7 +364,7 @@ def get_idempotency_key(request: web.Request) -> str:
 
 
 def _get_status(
-    snapshot: Snapshot, role: OperatorRole, job: Job, disk: operator.DiskForecast
+    snapshot: Snapshot, role: OperatorRole, now: float, job: Job, disk: operator.DiskForecast
 ) -> dict[str, Any]:
     has_metric_values = can_disclose("metric_values", role, job.is_private)
     leader = snapshot.live_nodes.get(snapshot.get_job_leader(job.job_id).instance or "")
@@ -382,6 +384,7 @@ def _get_status(
         invited_rounds=job.invited_rounds,
         ended_rounds=[redact_counts(item, role, job.is_private) for item in job.ended_rounds],
         blocked_reason=job.blocked_reason,
+        failure_reason=find_failure_reason(snapshot, job, now),
         kept_versions=job.kept_versions,
         pinned_versions=job.pinned_versions,
         first_manifest_version=job.first_manifest_version,

@@ -39,6 +39,13 @@ def list_low_disk_names(snapshot: Snapshot) -> list[str]:
     return [name for name in names if (snapshot.heartbeats[name].available_disk_bytes or 0) < 0]
 
 
+def find_failure_reason(snapshot: Snapshot, job: Job, now: float) -> str | None:
+    """Return why a job in the state `running` cannot publish, unless its selection says so."""
+    health = assess_job(job, bool(snapshot.get_ready_nodes("aggregator")), now)
+    is_failing = job.state == "running" and health.status in ("blocked", "failing")
+    return health.reason if is_failing else None
+
+
 def assess_job(job: Job, has_aggregator: bool, now: float) -> JobHealth:
     if job.regression and not (job.blocked_reason or job.is_finished):
         return JobHealth(job.job_id, "regressed", job.regression.summary)
