@@ -3,8 +3,11 @@
 import asyncio
 import contextlib
 import functools
+import json
 from collections import Counter
 
+import msgspec
+import pytest
 from msgspec import structs
 
 from rookfl.aggregator.checkin.holds import wait_for_news
@@ -14,7 +17,6 @@ from rookfl.core.devices.slots import Pacing
 from rookfl.core.rounds.steering import PeriodController
 from rookfl.protocol.device import Assignment, CheckIn, Invitation, Pending, Rejection
 from rookfl.protocol.errors import ProtocolError
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import ETCD
 from tests.state_machine.invited_fleet import JOB_ID, Fleet
 from tests.state_machine.scenarios import run_scenario
@@ -154,9 +156,18 @@ def test_held_candidate_whose_slot_was_used_elsewhere_counts_from_its_next_slot(
     run_scenario(check_cluster)
 
 
-@mark_known_bug("held-response-hides-invitation")
-def test_device_with_the_prefetch_of_an_earlier_round_gets_its_invitation():
-    reply_types = []
+async def wait_for_selection(check_in, request):
+    async with asyncio.timeout(3600):
+        while True:
+            reply = await wait_for_news(check_in, request)
+            if isinstance(reply, Invitation | Assignment):
+                return reply
+            await asyncio.sleep(reply.retry.max_seconds if isinstance(reply, Rejection) else 0.05)
+
+
+@pytest.mark.parametrize("is_same_round", [False, True])
+def test_member_with_an_unknown_report_is_told_its_round(is_same_round):
+    """The report is of an earlier round, or of this one after a failover."""
 
     async def check_fleet(fleet):
         job = await fleet.wait_for_version(1)
@@ -165,15 +176,16 @@ def test_device_with_the_prefetch_of_an_earlier_round_gets_its_invitation():
             NEW_REQUEST, ready=report, prefetched_digest=job.latest.model_digest
         )
         await fleet.wait_for_version(6)
-        host = fleet.environment.get_hosts("aggregator")[0]
-        check_in = functools.partial(host.service.check_ins.check_in, JOB_ID, "restarted")
-        async with asyncio.timeout(3600):
-            while Assignment not in reply_types:
-                reply = await wait_for_news(check_in, request)
-                reply_types.append(type(reply))
-                is_rejected = isinstance(reply, Rejection)
-                await asyncio.sleep(reply.retry.max_seconds if is_rejected else 0.05)
+        service = fleet.environment.get_hosts("aggregator")[0].service.check_ins
+        check_in = functools.partial(service.check_in, JOB_ID, "restarted")
+        reply = await wait_for_selection(check_in, request)
+        assert json.loads(msgspec.json.encode(reply))["status"] == "invited"
+        assert (reply.prefetch, reply.retry.max_seconds) == (None, 0)
+        statuses = service.invitees.get_round(JOB_ID, reply.round_id).get_readiness(0).statuses
+        assert all(status.report is not report for status in statuses.values())
+
+        next_reply = await wait_for_selection(check_in, request if is_same_round else NEW_REQUEST)
+        assert next_reply.round_id == reply.round_id
+        assert isinstance(next_reply, Assignment) if is_same_round else next_reply.prefetch
 
     run_fleet(check_fleet)
-    with expect_bug():
-        assert Invitation in reply_types

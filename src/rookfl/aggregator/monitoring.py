@@ -42,7 +42,11 @@ class Monitoring(Collector):
             "check_ins_total",
             "Answered check-ins.",
             {
-                reply_type.__struct_config__.tag: counters.check_in_counts[reply_type]
+                reply_type.__struct_config__.tag: sum(
+                    count
+                    for counted_type, count in counters.check_in_counts.items()
+                    if issubclass(counted_type, reply_type)
+                )
                 for reply_type in (Assignment, Invitation, Pending, Rejection)
             },
             ["status"],

@@ -19,7 +19,7 @@ from rookfl.aggregator.checkin.deferred_devices import DeferredDeviceTracker
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.earlier_sums import EarlierSums, mark_as_summed
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
-from rookfl.aggregator.checkin.holds import HoldTimeouts
+from rookfl.aggregator.checkin.holds import FirstInvitation, HoldTimeouts
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
 from rookfl.aggregator.checkin.masking_support import (
     check_masking_support,
@@ -27,7 +27,7 @@ from rookfl.aggregator.checkin.masking_support import (
     restrict_check_in,
 )
 from rookfl.aggregator.checkin.pacing import CheckInPacer, compute_rate_tag
-from rookfl.aggregator.checkin.replies import MemberReplies, has_prefetched
+from rookfl.aggregator.checkin.replies import MemberReplies, describe_invitation, has_prefetched
 from rookfl.aggregator.checkin.selection import CandidateService, Route
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.redirects import DeviceRedirector
@@ -316,7 +316,7 @@ class CheckInService:
             case Action.INVITE:
                 assert device.membership
                 reply = await self._answer_invitee(
-                    job, device.membership, request, progress.has_waited, transaction_count
+                    job, device.membership, target, progress.has_waited, transaction_count
                 )
                 return reply or structs.replace(progress, has_waited=True)
             case Action.ASSIGN:
@@ -389,16 +389,22 @@ class CheckInService:
         self,
         job: Job,
         membership: Membership,
-        request: CheckIn,
+        target: Target,
         has_waited: bool,
         transaction_count: int,
     ) -> CheckInReply | None:
         """Return None after holding the request, during which the round may have opened."""
-        round_, pseudonym, _ = membership
+        (round_, pseudonym, _), request = membership, target.request
         invited = self.invitees.get_round(job.job_id, round_.round_id)
         status = None
         if request.can_prefetch and (request.can_evaluate or round_.evaluation_id is None):
             status = MemberStatus(request.ready, has_prefetched(request))
+        if status and status.has_prefetched and not invited.has_member(pseudonym):
+            # A report names no round. The device repeats it only if it is of this one.
+            job_key = self._caches.get_job_key(job)
+            if not self.invitees.find_cancellation(job, job_key, target.device_id):
+                invited.record_check_in(pseudonym, None)
+                return describe_invitation(FirstInvitation, job, round_, None, RetryWindow(0, 0))
         if not (
             invited.record_check_in(pseudonym, status)
             or has_waited

@@ -24,6 +24,10 @@ LONG_HOLD_SECONDS = 15.0
 _MIN_WAIT_SECONDS = 0.01
 
 
+class FirstInvitation(Invitation, frozen=True, tag="invited"):
+    """Names the round to a member whose report may be of an earlier one. It is always news."""
+
+
 async def wait_for_news(
     check_in: Callable[[CheckIn], Awaitable[CheckInReply]], request: CheckIn
 ) -> CheckInReply:
@@ -41,7 +45,7 @@ async def wait_for_news(
 
 
 def _has_news(reply: CheckInReply, request: CheckIn) -> bool:
-    if isinstance(reply, Invitation) and request.ready and request.prefetched_digest:
+    if type(reply) is Invitation and request.ready and request.prefetched_digest:
         return reply.prefetch is not None and reply.prefetch.digest != request.prefetched_digest
     return not isinstance(reply, Pending)
 

@@ -6,6 +6,7 @@ A report stays in memory until its round opens. It is never stored or logged.
 import asyncio
 import contextlib
 import itertools
+import math
 import statistics
 
 from msgspec import structs
@@ -118,15 +119,25 @@ class InviteeRegistry:
 
         The next cohort then starts with devices that are present and have prefetched.
         """
+        if not job.config.is_steered:
+            return slots
+        if not (found := self.find_cancellation(job, job_key, device_id, slots.last_time)):
+            return slots
+        time, pseudonym = found
+        return structs.replace(slots, last_time=time, tag=-int.from_bytes(pseudonym[:7]) - 1)
+
+    def find_cancellation(
+        self, job: Job, job_key: bytes, device_id: str, min_time: float = -math.inf
+    ) -> tuple[float, bytes] | None:
+        """Return the time and the device's pseudonym of its last cancelled round, if recent."""
         for round_id, (time, round_) in reversed(
             self._cancelled_rounds.get(job.job_id, {}).items()
         ):
-            if time > slots.last_time and job.config.is_steered:
+            if time > min_time:
                 pseudonym = job.compute_pseudonym(job_key, round_id, device_id)
                 if round_.has_member(pseudonym):
-                    tag = -int.from_bytes(pseudonym[:7]) - 1
-                    return structs.replace(slots, last_time=time, tag=tag)
-        return slots
+                    return time, pseudonym
+        return None
 
     def report_readiness(self, request: GetReadiness) -> dict[int, Readiness]:
         return {

@@ -70,14 +70,7 @@ class MemberReplies:
             window = _get_waiting_window(job, round_, request)
             seconds = min(seconds, max(window.max_seconds, _PREFETCH_POLL_SECONDS))
             prefetch, retry = None, RetryWindow(seconds, seconds)
-        return Invitation(
-            job_id=job.job_id,
-            round_id=round_.round_id,
-            prefetch=prefetch,
-            training=(job.next_config or job.config).assigned_training,
-            retry=retry,
-            asks_example_count=not job.is_private,
-        )
+        return describe_invitation(Invitation, job, round_, prefetch, retry)
 
     async def create_assignment(
         self,
@@ -176,6 +169,23 @@ class MemberReplies:
     def _is_open(self, job: Job, round_: Round) -> bool:
         now = self._view.clock.get_time()
         return job.active_round == round_ and is_accepting_updates(round_, now)
+
+
+def describe_invitation(
+    reply_type: type[Invitation],
+    job: Job,
+    round_: Round,
+    prefetch: ModelVersion | None,
+    retry: RetryWindow,
+) -> Invitation:
+    return reply_type(
+        job_id=job.job_id,
+        round_id=round_.round_id,
+        prefetch=prefetch,
+        training=(job.next_config or job.config).assigned_training,
+        retry=retry,
+        asks_example_count=not job.is_private,
+    )
 
 
 def _get_waiting_window(job: Job, round_: Round, request: CheckIn) -> RetryWindow:
