@@ -1,6 +1,6 @@
 # A query function that is a generator runs on the event loop's thread
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Cause.** The calling thread only creates the generator. `compute_answer` in `client/queries.py` then iterates it on the event loop, which a slow generator also blocks.
 
-No fix has been tried yet.
+**Fix.** `collect_values` calls the function and iterates its result on one thread: the caller's for `DeviceClient`, and a worker thread for the asynchronous clients. That covers any lazy iterable, such as a database cursor. Kotlin reads its values on the calling thread, and JavaScript has no queries.
 
-**Test:** `test_blocking_client_iterates_a_generator_on_the_calling_thread` in `tests/integration/key_holder/test_queries.py`, an expected failure.
+**Cost.** One more list of the values.
+
+**Test:** `test_blocking_client_iterates_a_generator_on_the_calling_thread` in `tests/integration/key_holder/test_queries.py`.

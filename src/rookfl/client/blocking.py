@@ -13,7 +13,7 @@ from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.http.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
 from rookfl.client.http.runner import BlockingClient, CallQueue
 from rookfl.client.other_jobs import decline_round
-from rookfl.client.queries import QueryFunction
+from rookfl.client.queries import QueryFunction, collect_values
 from rookfl.client.results import RoundResult
 from rookfl.client.secure.device import SecureDevice
 from rookfl.client.slots import SlotState
@@ -111,7 +111,10 @@ class DeviceClient(BlockingClient):
         calls = CallQueue()
         self._client.other_jobs.set_functions(
             {key: self._wrap_function(f, calls) for key, f in (other_jobs or {}).items()},
-            {key: self._wrap_function(f, calls) for key, f in (queries or {}).items()},
+            {
+                key: self._wrap_function(functools.partial(collect_values, f), calls)
+                for key, f in (queries or {}).items()
+            },
         )
         return self._run_coroutine(self._run_new_round(self._wrap_function(train, calls)), calls)
 

@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 import numpy as np
 
@@ -10,12 +11,24 @@ from rookfl.client.results import UNSAFE_ASSIGNMENT, DeviceRefusalError
 from rookfl.client.training import Update
 from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.records.queries import QueryState
-from rookfl.core.secure.answers import Values, encode_answer, filter_values, read_query_state
+from rookfl.core.secure.answers import (
+    Values,
+    encode_answer,
+    filter_values,
+    is_collection,
+    read_query_state,
+)
 from rookfl.core.settings.query import QueryConfig
 from rookfl.protocol.device import Assignment
 
 # None declines, which the servers see. A device without values should return an empty list.
 QueryFunction = Callable[[QueryConfig], Values | Awaitable[Values | None] | None]
+
+
+def collect_values(get_values: QueryFunction, query: QueryConfig) -> Any:
+    """Call `get_values`, and iterate a generator or a cursor on the thread that created it."""
+    result: Any = get_values(query)
+    return list(result) if is_collection(result) and not inspect.isawaitable(result) else result
 
 
 async def compute_answer(
@@ -26,7 +39,7 @@ async def compute_answer(
         state = read_query_state(model_content)
     except MaskingError as error:
         raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error
-    returned = await asyncio.to_thread(get_values, state.query)
+    returned = await asyncio.to_thread(collect_values, get_values, state.query)
     values = await returned if inspect.isawaitable(returned) else returned
     if values is None:
         return None, 0

@@ -18,7 +18,6 @@ from testkit.device_process import enroll_processes, read_events, start_device_p
 from testkit.guides import run_guide
 from testkit.job_configs import create_job_config
 from testkit.jobs import Device, Job, decode_values, enroll_device, send_request
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import delete_job, run_command
 from testkit.secure_jobs import MODEL, create_secure_config
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
@@ -244,7 +243,6 @@ async def test_kotlin_devices_answer_concurrent_queries_of_every_kind(cluster, t
     assert results == [pytest.approx(case[4], abs=0.08) for case in cases]
 
 
-@mark_known_bug("query-generator-runs-on-loop-thread")
 async def test_blocking_client_iterates_a_generator_on_the_calling_thread(job, cluster):
     await create_query(job, 1, "mean", bounds=(0, 10))
     token, secure = enroll_device(cluster, f"{job.job_id}-generator")
@@ -260,5 +258,4 @@ async def test_blocking_client_iterates_a_generator_on_the_calling_thread(job, c
         return threading.get_ident()
 
     calling_thread_id = await asyncio.to_thread(answer_query)
-    with expect_bug():
-        assert thread_ids == [calling_thread_id]
+    assert thread_ids == [calling_thread_id]

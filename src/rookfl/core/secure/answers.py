@@ -122,13 +122,17 @@ def create_vector(
     return vector / max(1.0, math.sqrt(np.square(vector).sum()))
 
 
+def is_collection(values: object) -> bool:
+    is_scalar = isinstance(values, str | bytes) or getattr(values, "ndim", None) == 0
+    return not is_scalar and isinstance(values, Iterable)
+
+
 def filter_values(query: QueryConfig, values: Values) -> tuple[list[Any], int]:
     """Return the values that `query` can count, and the number of others, such as NaN.
 
     Servers choose their type and would see an error, which would reveal that the device has values.
     """
-    is_scalar = isinstance(values, str | bytes) or getattr(values, "ndim", None) == 0
-    if is_scalar or not isinstance(values, Iterable):
+    if not is_collection(values):
         return [], 1
     # NumPy would round a bound to the value's type, so a float16 infinity would not be clipped.
     items = list(map(_convert_scalar, values))
