@@ -11,6 +11,7 @@ from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, find_slots
 CHECK_IN_SCENARIO_FAULTS = {
     "held_error": [("check_in", "held_error")],
     "own_slot": [("check_in", "own_slot")],
+    "slot_failover": [("check_in", "own_slot"), ("check_in", "bad_gateway")],
     "slot_rate": [("check_in", "slot_rate")],
     "stale_rate": [("check_in", "stale_rate")],
 }
@@ -73,7 +74,7 @@ def _create_schedule(scenario):
 
 
 def check_second_check_in(proxy, name):
-    first, second, *_ = proxy.list_exchanges("check_in")
+    first, second, *later = proxy.list_exchanges("check_in")
     delay = second.start_time - first.start_time
     if name == "held_error":
         if not json.loads(first.body).get("hold_seconds"):
@@ -86,5 +87,7 @@ def check_second_check_in(proxy, name):
     assert delay >= min_seconds - 0.01, f"the check-in came after {delay:.2f} s of {min_seconds}"
     url = proxy.urls[proxy.urls.index(f"http://{first.request.host}") - 1]
     assert f"http://{second.request.host}" == url, f"the second check-in did not go to {url}"
+    if name == "slot_failover":
+        assert later[0].request.host != second.request.host, f"the failover went to {url} again"
     assert not any(proxy.list_header_values("rate", "Authorization")), "the CDN got the token"
     return "passed"

@@ -54,6 +54,8 @@ SCENARIO_FAULTS = {
     "dropped_requests": [(kind, "drop") for kind in ("check_in", "download", "upload")],
     "proxy_errors": [(kind, "bad_gateway") for kind in ("check_in", "download", "upload")],
     "proxy_refusals": [(kind, "forbidden_page") for kind in ("check_in", "download", "upload")],
+    "proxy_redirects": [(kind, "proxy_redirect") for kind in ("check_in", "download", "upload")],
+    "proxy_conflict": [("upload", "conflict_page")],
     "foreign_replies": [("check_in", "foreign_json"), ("upload", "foreign_json")],
     "broken_chunks": [("upload", "broken_chunks")],
     "retry_after": [("check_in", "retry_after")],
@@ -238,6 +240,7 @@ async def run_scenario(job, command, name):
         version = await run_program(job, command, name, proxy)
     faults = [fault for fault in proxy.faults if fault[0] not in ("speed_test", "cdn")]
     assert not faults, f"no request reached the faults {faults}"
+    assert not proxy.list_exchanges("redirect_target"), "the program followed an HTTP redirect"
     update_ids = sorted(set(proxy.list_header_values("upload", "Rookfl-Update-Id")))
     assert len(update_ids) == 1, f"the uploads have the update IDs {update_ids}; expected one"
     declaration = list_check_ins(proxy)[0]
@@ -257,6 +260,10 @@ async def run_scenario(job, command, name):
         first, second, *_ = proxy.list_exchanges("check_in")
         delay = second.start_time - first.start_time
         assert delay >= 1.99, f"the retry came after {delay:.2f} s; Retry-After is 2"
+    if name == "proxy_conflict":
+        # A status request has no kind.
+        requests = [*proxy.list_exchanges("upload")[1:], *proxy.list_exchanges(None)]
+        assert requests, "the program took a proxy's error page for the upload's outcome"
     if name == "float32" or (name == "difference" and is_declared):
         upload_time = proxy.list_exchanges("upload")[0].start_time
         downloads = proxy.list_exchanges("download")

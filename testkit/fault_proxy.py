@@ -25,6 +25,7 @@ REQUEST_KINDS = {"POST": "check_in", "PUT": "upload", "DELETE": "abort"}
 SLOW_REQUEST_SECONDS = 15
 HOP_HEADERS = {"host", "connection", "content-length", "transfer-encoding", "expect"}
 _CDN_PREFIX = CDN_FILE_PATH.format(name="")
+_REDIRECT_TARGET_PATH = "/redirect-target"
 
 
 def select_headers(headers):
@@ -63,6 +64,8 @@ class Exchange:
 def classify_request(request):
     if request.path == SPEED_TEST_PATH:
         return "speed_test"
+    if request.path == _REDIRECT_TARGET_PATH:
+        return "redirect_target"
     if request.path == RATE_PATH:
         return "rate"
     if request.path.startswith(_CDN_PREFIX):
@@ -152,6 +155,8 @@ class FaultProxy:
                 return web.json_response(reply, status=401)
             case "http_redirect":
                 return web.Response(status=302, headers={"Location": request.path_qs})
+            case "proxy_redirect":
+                return web.Response(status=307, headers={"Location": _REDIRECT_TARGET_PATH})
             case "drop" | "stall":
                 return None
             case "bad_gateway":
@@ -161,6 +166,10 @@ class FaultProxy:
             case "pending":
                 await asyncio.sleep(1)
                 return web.json_response({"status": "pending"})
+            case "distant_slot":
+                slot = {"key": "00" * 16, "period_seconds": 3600, "time": 0, "next_slot_time": 3600}
+                retry = {"min_seconds": 3600, "max_seconds": 3600}
+                return web.json_response({"status": "rejected", "retry": retry, "slots": [slot]})
             case "foreign_json":
                 return web.json_response({"status": "ok"})
             case "broken_chunks":
@@ -211,6 +220,8 @@ class FaultProxy:
         match fault:
             case "drop_reply" | "stall_reply":
                 return None
+            case "conflict_page":
+                return web.Response(status=409, text="<h1>Conflict</h1>")
             case "corrupt_body":
                 content = content[:-1] + bytes([content[-1] ^ 0x40])
             case "slow_body":

@@ -104,7 +104,8 @@ export class Transport {
     const controller = new AbortController();
     const init = { ...request, headers: { ...headers, Authorization: `Bearer ${this.token}` } };
     // Built outside the try block: an invalid header value must not look like a network failure.
-    const httpRequest = new Request(url, init);
+    // Servers never redirect, and a proxy's redirect could send the ticket or the update anywhere.
+    const httpRequest = new Request(url, { ...init, redirect: "manual" });
     const startTime = getMonotonicSeconds();
     let timer;
     const resetTimeout = () => {
@@ -166,9 +167,13 @@ export class Transport {
   }
 
   #getFailoverUrl(url) {
-    const { pathname, search } = new URL(url);
+    const { origin, pathname, search } = new URL(url);
     this.preferredOrigin = null;
-    this.#entryIndex = (this.#entryIndex + 1) % this.entryUrls.length;
+    // `url` may come from a slot or a reply, so the next entry URL can have its origin.
+    for (let count = 0; count < this.entryUrls.length; count++) {
+      this.#entryIndex = (this.#entryIndex + 1) % this.entryUrls.length;
+      if (new URL(this.entryUrls[this.#entryIndex]).origin !== origin) break;
+    }
     return this.getEntryUrl(pathname + search);
   }
 }

@@ -1,6 +1,6 @@
 # The JavaScript client follows an HTTP redirect with its ticket
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Cause.** `sendRequest` in `examples/javascript/transport.mjs` does not set the `redirect` option of `fetch`.
 
-No fix has been tried yet.
+**Fix.** `redirect: "manual"`. A redirect is then a response without an error body, so it is retried at another entry URL, as in the other clients. With `"error"`, a redirect that took over 2 s would count as a timeout.
 
-**Test:** `test_ticket_is_not_sent_to_the_target_of_a_redirect` in `tests/unit/client/test_javascript_transport.py`, an expected failure. Both of its origins use plain HTTP.
+**Cost.** An app whose entry URL only redirects must name the target. Servers never redirect, and a redirect to another origin lost the token anyway.
+
+**Tests.** `test_ticket_is_not_sent_to_the_target_of_a_redirect` in `tests/unit/client/test_javascript_transport.py`, and the conformance scenario `proxy_redirects` for all three clients.

@@ -1,6 +1,6 @@
 # The JavaScript client fails over to the aggregator that has just timed out
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Cause.** `#getFailoverUrl` in `examples/javascript/transport.mjs` selects the next entry URL even if that has the failed origin.
 
-No fix has been tried yet.
+**Fix.** It skips the entry URLs with the failed origin. Python and Kotlin already did.
 
-**Test:** `test_failover_after_a_timeout_selects_another_origin` in `tests/unit/client/test_javascript_transport.py`, an expected failure.
+**Cost.** None.
+
+**Tests.** `test_failover_after_a_timeout_selects_another_origin` in `tests/unit/client/test_javascript_transport.py`, and the conformance scenario `slot_failover` for all three clients. A client shuffles its entry URLs, so the scenario finds this bug only in some runs.

@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from testkit.known_bugs import ROOT_DIRECTORY, expect_bug, mark_known_bug
+from testkit.known_bugs import ROOT_DIRECTORY
 from tests.programs import require_program
 
 REDIRECT_PROGRAM = """
@@ -42,16 +42,12 @@ def run_javascript(source):
     return json.loads(subprocess.check_output(command, cwd=ROOT_DIRECTORY / "examples/javascript"))
 
 
-@mark_known_bug("javascript-follows-redirect")
 def test_ticket_is_not_sent_to_the_target_of_a_redirect():
     tickets = run_javascript(REDIRECT_PROGRAM)
     assert tickets["proxy"] == ["ticket"]
-    with expect_bug():
-        assert tickets["target"] == []
+    assert tickets["target"] == []
 
 
-@mark_known_bug("javascript-retries-silent-node")
 def test_failover_after_a_timeout_selects_another_origin():
     first_origin, second_origin = run_javascript(FAILOVER_PROGRAM)
-    with expect_bug():
-        assert second_origin != first_origin
+    assert second_origin != first_origin
