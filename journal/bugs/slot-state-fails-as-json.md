@@ -1,6 +1,6 @@
 # A `slot_state` that was stored as JSON cannot be decoded
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Cause.** The default of `SlotState.due_until` in `client/slots.py` is negative infinity, which JSON encodes as null.
 
-No fix has been tried yet.
+**Fix.** The field is optional, and None by default. The JSON that 0.6.0 wrote therefore decodes too, as does its MessagePack. Kotlin and JavaScript omit the field until they set it.
 
-**Test:** `test_slot_state_can_be_stored_as_json` in `tests/unit/client/test_stored_slots.py`, an expected failure.
+**Cost.** None.
+
+**Test:** `test_slot_state_can_be_stored_as_json` in `tests/unit/client/test_stored_slots.py`. Storage is no part of the conformance contract.

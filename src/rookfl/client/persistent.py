@@ -138,11 +138,21 @@ class _Session(AsyncDeviceClient):
 
     async def run_call(self, train: TrainingFunction) -> CallResult:
         self._delete_unused_update()
+        self._discard_foreign_delay()
         if not self._state.assignment and (delay_seconds := self._compute_call_delay()):
             return CallResult(None, delay_seconds)
         with self._state.record_call():
             self._save_state()
             return await self._advance_round(train)
+
+    def _discard_foreign_delay(self) -> None:
+        """A reply's delay concerns only its cluster and named jobs. A backoff concerns the link."""
+        state, urls = self._state, self._client.entry_urls
+        if state.check_in_job_ids == self.named_job_ids and state.check_in_entry_url in urls:
+            return
+        state.check_in_job_ids, state.check_in_entry_url = self.named_job_ids, min(urls)
+        if not state.overload_backoff_seconds:
+            state.check_in_time = 0.0
 
     async def _advance_round(self, train: TrainingFunction) -> CallResult:
         state = self._state

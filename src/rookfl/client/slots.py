@@ -1,7 +1,5 @@
 """When a device connects: at the slots that it computes itself (docs/check-in.md)."""
 
-import math
-
 from msgspec import Struct, structs
 
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, find_slots
@@ -24,7 +22,7 @@ class SlotState(Struct, frozen=True, array_like=True):
     # The cluster's time minus the device's Unix time.
     clock_offset: float
     # Until this cluster time the device follows its replies instead, as a candidate or a member.
-    due_until: float = -math.inf
+    due_until: float | None = None
 
 
 def find_slot_time(schedule: SlotSchedule, now: float) -> float:

@@ -51,6 +51,9 @@ class StoredState(msgspec.Struct):
     save_time: float = 0.0
     clock_offset: float = 0.0
     check_in_time: float = 0.0
+    # The named jobs and the lowest entry URL for which `check_in_time` was set.
+    check_in_job_ids: tuple[str, ...] = ()
+    check_in_entry_url: str = ""
     slot_state: SlotState | None = None
     day_end_time: float = 0.0
     byte_count: int = 0

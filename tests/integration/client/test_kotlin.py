@@ -17,7 +17,6 @@ from testkit.conformance import MODEL, check_values, list_reports
 from testkit.device_process import read_events, start_device_process
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import encode_values
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import run_command
 from testkit.restores import delete_and_restore_job
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
@@ -422,21 +421,46 @@ async def test_example_trains_the_small_preset_like_the_simulator(create_job, tm
 class ConflictProxy(FaultProxy):
     """Forwards an upload, and replaces its reply with an error page that ends the retries."""
 
+    def __init__(self, cluster, status):
+        super().__init__(cluster)
+        self._status = status
+
     async def _forward_request(self, exchange, fault):
         response = await super()._forward_request(exchange, fault)
         if "Rookfl-Ticket" not in exchange.request.headers:
             return response
-        return web.Response(status=409, text="<h1>Conflict</h1>", headers={"Retry-After": "3600"})
+        headers = {"Retry-After": "3600"}
+        return web.Response(status=self._status, text="<h1>Error</h1>", headers=headers)
 
 
-@mark_known_bug("kotlin-trusts-proxy-conflict")
-async def test_error_page_with_status_409_is_not_conclusive(create_job, start_device):
+@pytest.mark.parametrize("status", [409, 422])
+async def test_error_page_of_a_proxy_is_not_conclusive(create_job, start_device, status):
     job = await create_job(1, 1, CONTENT, max_version=1)
-    async with ConflictProxy(job.cluster) as proxy, start_device(job, proxy) as process:
+    async with ConflictProxy(job.cluster, status) as proxy, start_device(job, proxy) as process:
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             while not (event := json.loads(await process.stdout.readline())).get("update_id"):
                 pass
     await job.wait_for_values(1)
     assert await job.get_update_ids(1) == [event["update_id"]]
-    with expect_bug():
-        assert event["event"] != "not_counted"
+    assert event["event"] == "unknown"
+    assert proxy.list_exchanges("abort")
+
+
+@pytest.mark.parametrize("change", ["none", "jobs", "entry_urls"])
+async def test_stored_delay_ends_when_the_jobs_or_the_entry_urls_change(
+    create_job, start_device, change
+):
+    job = await create_job(1, 1, CONTENT)
+    faults = [("check_in", "distant_slot")] * 2
+
+    async def wait_for_call(proxy, **options):
+        async with start_device(job, proxy, **options) as process:
+            [event] = await read_events(process, "waiting")
+        assert event["delay_millis"] > 3_000_000
+
+    async with FaultProxy(job.cluster, faults) as first, FaultProxy(job.cluster, faults) as second:
+        await wait_for_call(first)
+        proxy = second if change == "entry_urls" else first
+        await wait_for_call(proxy, other_job_ids=["other"] if change == "jobs" else [])
+    check_ins = [*first.list_exchanges("check_in"), *second.list_exchanges("check_in")]
+    assert len(check_ins) == (1 if change == "none" else 2)

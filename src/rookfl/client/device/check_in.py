@@ -71,7 +71,8 @@ class DeviceCheckIns(DeviceDownloads):
         """Return the monotonic time at which to call `confirm_slot`."""
         state, now = self._get_slot_state()
         if state is None:
-            return self.next_check_in_time
+            is_current = self._retry_job_ids in (None, self.named_job_ids)
+            return self.next_check_in_time if is_current else time.monotonic()
         return time.monotonic() + min(find_wake_time(item, now) for item in state.schedules) - now
 
     async def confirm_slot(self) -> bool:
@@ -95,14 +96,15 @@ class DeviceCheckIns(DeviceDownloads):
     def _get_slot_state(self) -> tuple[SlotState | None, float]:
         """Return the state if it decides the next check-in, and the cluster's time."""
         state = self.slot_state
-        if state is None or state.job_ids != (self.job_id, *self.other_jobs.functions):
+        if state is None or state.job_ids != self.named_job_ids:
             return None, 0.0
         if state.entry_url not in self._client.entry_urls:
             return None, 0.0
         now = time.time() + state.clock_offset
         # After a backward step of the device's clock, the next slot could seem years away.
         is_plausible = now > state.schedules[0].time - PUNCTUAL_SECONDS
-        return (state if is_plausible and now >= state.due_until else None), now
+        is_due = state.due_until is not None and now < state.due_until
+        return (state if is_plausible and not is_due else None), now
 
     async def _read_rate(self, url: str) -> SlotRate | None:
         with contextlib.suppress(ProtocolError):
@@ -153,7 +155,7 @@ class DeviceCheckIns(DeviceDownloads):
             return reply
 
         target = self._slot_origin + format_job_path(wire.CHECK_IN_PATH, self.job_id)
-        self._slot_origin = ""
+        self._slot_origin, self._retry_job_ids = "", None
         if self.slot_state:
             due_until = time.time() + self.slot_state.clock_offset + SLOT_LIFETIME_SECONDS
             self.slot_state = msgspec.structs.replace(self.slot_state, due_until=due_until)
@@ -167,10 +169,10 @@ class DeviceCheckIns(DeviceDownloads):
         self.prefetch_state = self._prefetcher.apply_reply(state, reply)
         self.next_check_in_time = time.monotonic()
         if isinstance(reply, Assignment | Rejection):
-            self.slot_state = None
+            self.slot_state, self._retry_job_ids = None, self.named_job_ids
             if reply.slots:
                 self.slot_state = SlotState(
-                    job_ids=(self.job_id, *self.other_jobs.functions),
+                    job_ids=self.named_job_ids,
                     entry_url=min(self._client.entry_urls),
                     schedules=reply.slots,
                     clock_offset=reply.slots[0].time - time.time(),

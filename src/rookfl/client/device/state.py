@@ -90,6 +90,12 @@ class DeviceState:
         self.slot_state = slot_state
         # The origin for the next check-in, in place of an entry URL.
         self._slot_origin = ""
+        # The named jobs, if `next_check_in_time` is from a rejection or an assignment for them.
+        self._retry_job_ids: tuple[str, ...] | None = None
+
+    @property
+    def named_job_ids(self) -> tuple[str, ...]:
+        return self.job_id, *self.other_jobs.functions
 
     def _get_remaining_seconds(self, assignment: Assignment) -> float:
         return max(0, self._assigned_at + assignment.remaining_seconds - time.monotonic())

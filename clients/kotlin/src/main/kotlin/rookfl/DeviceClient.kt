@@ -65,8 +65,11 @@ constructor(
     fun runRound(cancellation: Cancellation = Cancellation(), trainer: Trainer): RoundResult =
         try {
             runSession(cancellation) {
+                val slotTimer = SlotTimer(this, (listOf(jobId) + options.namedJobIds).distinct())
+                slotTimer.discardForeignDelay()
                 val result =
-                    findIdleResult() ?: state.recordCall(cancellation) { advanceRound(trainer) }
+                    findIdleResult()
+                        ?: state.recordCall(cancellation) { advanceRound(trainer, slotTimer) }
                 // A time slot lasts seconds and schedulers start late, so the call starts early.
                 val callTime =
                     when (result.outcome) {
@@ -160,12 +163,11 @@ constructor(
             else -> null
         }
 
-    private fun Session.advanceRound(trainer: Trainer): RoundResult {
+    private fun Session.advanceRound(trainer: Trainer, slotTimer: SlotTimer): RoundResult {
         val isResumed = state.assignment != null
         var endTime = state.readTime() + options.maxWaitMillis
         var isSelected = false
         val prefetcher = Prefetcher(this, options)
-        val slotTimer = SlotTimer(this, (listOf(jobId) + options.namedJobIds).distinct())
         while (state.assignment == null) {
             if (state.checkInTime > endTime) return RoundResult(Outcome.WAITING, null)
             cancellation.sleepMillis(state.checkInTime - state.readTime())

@@ -46,6 +46,8 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     /** By key of [routedRoundIds]: the named job through which that round was assigned. */
     private var entryJobIds by ObjectField("entry_job_ids")
     var checkInTime by LongField("check_in_time")
+    /** The named jobs and the entry URL for which [checkInTime] was set. */
+    var checkInScope by ObjectField("check_in_scope")
     /** What [SlotTimer] keeps between idle periods. */
     var slots by ObjectField("slots")
     var checkInBackoffMillis by LongField("check_in_backoff_millis")

@@ -27,6 +27,10 @@ private val CONCLUSIVE_STATUSES = setOf(409, 422)
 private val UPDATE_STATUSES = setOf("accepted", "aborted", "missing")
 private val NO_SCORES = TrainingResult(emptyMap(), 1)
 
+/** The HTTP status of an aggregator's refusal. A proxy's error page can have any status. */
+private val RookflException.refusalStatus: Int?
+    get() = status.takeUnless { isRetryable }
+
 internal fun computeDeadline(state: DeviceState, reply: JSONObject): Long =
     state.readTime() + (1000 * reply.getDouble("remaining_seconds")).toLong()
 
@@ -62,7 +66,7 @@ internal class Round(
             } catch (error: RookflException) {
                 // The round stays stored, and continues once the app has a valid token.
                 if (error.code == UNAUTHENTICATED) throw error
-                val status = if (error.status == 409) null else abortAssignment(error.abortCause)
+                val status = if (error.refusalStatus == 409) null else abortAssignment(error.abortCause)
                 return finishRound(status, error)
             } catch (error: Exception) {
                 cancellation.throwIfCancelled()
@@ -303,7 +307,7 @@ internal class Round(
 
     private fun finishRound(status: JSONObject?, error: RookflException?): RoundResult {
         val isAccepted = status?.opt("status") == "accepted" && status.opt("update_id") == updateId
-        val isKnown = updateId == null || status != null || error?.status in CONCLUSIVE_STATUSES
+        val isKnown = updateId == null || status != null || error?.refusalStatus in CONCLUSIVE_STATUSES
         val outcome =
             when {
                 isAccepted -> Outcome.ACCEPTED

@@ -75,21 +75,33 @@ internal class SlotTimer(private val session: Session, jobIds: List<String>) {
     private val state = session.state
     private val jobNames = jobIds.joinToString(",")
 
+    /** A reply's delay concerns only its cluster and named jobs. A backoff concerns the link. */
+    fun discardForeignDelay() {
+        if (state.checkInScope?.let(::isInScope) == true) return
+        state.checkInScope = createScope()
+        if (state.checkInBackoffMillis == 0L) state.checkInTime = 0
+    }
+
+    private fun createScope() =
+        JSONObject().put("job_ids", jobNames).put("entry_url", session.entryUrls.min())
+
+    // Without the stored entry URL, the device may belong to another cluster.
+    private fun isInScope(scope: JSONObject) =
+        scope.opt("job_ids") == jobNames && scope.opt("entry_url") in session.entryUrls
+
     /** Call it after a rejection or an assignment. */
     fun recordSchedules(schedules: JSONArray?) {
         state.slots = null
         val first = schedules?.optJSONObject(0) ?: return
         val clockOffset = first.getDouble("time") - state.readTime() / 1000.0
-        val slots = JSONObject().put("job_ids", jobNames).put("clock_offset", clockOffset)
-        state.slots = slots.put("schedules", schedules).put("entry_url", session.entryUrls.min())
+        val slots = createScope().put("clock_offset", clockOffset).put("schedules", schedules)
+        state.slots = slots
         scheduleWakeUp(slots)
     }
 
     /** Returns the origin for a check-in now, "" for an entry URL, or null without a slot. */
     fun confirmSlot(): String? {
-        val slots = state.slots?.takeIf { it.getString("job_ids") == jobNames } ?: return ""
-        // Without the stored entry URL, the device may belong to another cluster.
-        if (slots.opt("entry_url") !in session.entryUrls) return ""
+        val slots = state.slots?.takeIf(::isInScope) ?: return ""
         val now = getClusterTime(slots)
         var origin = ""
         if (now >= (slots.findNumber("due_until") ?: now)) {
