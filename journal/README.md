@@ -234,28 +234,21 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [fine-tuned-transformer-lost-accuracy](bugs/fine-tuned-transformer-lost-accuracy.md): The rule for biased deltas slows a transformer that is fine-tuned with SGD
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
-- [held-response-hides-invitation](bugs/held-response-hides-invitation.md): A device that was stopped after a prefetch gets no invitation to its next round
 - [installed-apps-overstate-changes-below-range](bugs/installed-apps-overstate-changes-below-range.md): Apps of 0.6.0 can mislead a secure guard if a locale has values on both sides of the minimum
 - [int8-copy-biases-converged-model](bugs/int8-copy-biases-converged-model.md): The int8 copy biases a converged regression
-- [javascript-follows-redirect](bugs/javascript-follows-redirect.md): The JavaScript client follows an HTTP redirect with its ticket
-- [javascript-retries-silent-node](bugs/javascript-retries-silent-node.md): The JavaScript client fails over to the aggregator that has just timed out
 - [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
-- [kotlin-trusts-proxy-conflict](bugs/kotlin-trusts-proxy-conflict.md): The Kotlin client reports `NOT_COUNTED` for a published update
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
 - [lost-holder-disks-end-participation-limit](bugs/lost-holder-disks-end-participation-limit.md): Successive disk losses of key holders end a private job's participation limit
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
-- [query-generator-runs-on-loop-thread](bugs/query-generator-runs-on-loop-thread.md): A query function that is a generator runs on the event loop's thread
 - [random-model-without-correct-guess-starts-slowly](bugs/random-model-without-correct-guess-starts-slowly.md): A random model whose first round has no correct guess starts about ten rounds late
 - [recovered-holder-is-omitted-from-retries](bugs/recovered-holder-is-omitted-from-retries.md): After a key holder's disk is replaced, retries of that version tolerate no further restart
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [silent-dropouts-cost-a-deadline](bugs/silent-dropouts-cost-a-deadline.md): A round that silent dropouts leave below its quorum waits for its whole deadline
-- [slot-state-fails-as-json](bugs/slot-state-fails-as-json.md): A `slot_state` that was stored as JSON cannot be decoded
-- [stored-slot-outlives-job-change](bugs/stored-slot-outlives-job-change.md): A device sleeps until its stored slot although its named jobs have changed
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
 - [uploaded-model-has-no-lineage](bugs/uploaded-model-has-no-lineage.md): A private job releases a non-private model that was exported and uploaded
@@ -462,6 +455,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [guard-takes-noise-for-regression](bugs/guard-takes-noise-for-regression.md): The guard took the key holders' noise for a regression
 - [half-closed-tls-upload-hangs](bugs/half-closed-tls-upload-hangs.md): An upload hung after the server had half-closed its TLS connection
 - [heavy-outliers-lengthen-secure-step](bugs/heavy-outliers-lengthen-secure-step.md): A few faulty devices with more examples lengthened a normalized secure step by a third
+- [held-response-hides-invitation](bugs/held-response-hides-invitation.md): A device that was stopped after a prefetch gets no invitation to its next round
 - [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
 - [holder-restarts-hide-combination](bugs/holder-restarts-hide-combination.md): Key holders that were down in turn released four sums that isolated a device
 - [holders-forget-sum-after-10000](bugs/holders-forget-sum-after-10000.md): Key holders forgot a sum after 10,000 others, and not the stated 20,000
@@ -478,7 +472,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
 - [isolated-member-keeps-nospace-alarm](bugs/isolated-member-keeps-nospace-alarm.md): One isolated etcd member kept the NOSPACE alarm for the whole cluster
 - [isolated-node-keeps-work](bugs/isolated-node-keeps-work.md): A node kept work for which it lacked devices or key holders
+- [javascript-follows-redirect](bugs/javascript-follows-redirect.md): The JavaScript client follows an HTTP redirect with its ticket
 - [javascript-processes-overwrite-history](bugs/javascript-processes-overwrite-history.md): Two JavaScript processes overwrote each other's report history
+- [javascript-retries-silent-node](bugs/javascript-retries-silent-node.md): The JavaScript client fails over to the aggregator that has just timed out
 - [javascript-sends-token-without-tls](bugs/javascript-sends-token-without-tls.md): The JavaScript client followed an http URL from an https entry URL
 - [javascript-throws-on-proxy-error](bugs/javascript-throws-on-proxy-error.md): The JavaScript client threw on a proxy's 4xx page
 - [javascript-training-blocks-lease](bugs/javascript-training-blocks-lease.md): A round was abandoned while all of its JavaScript devices were training
@@ -495,6 +491,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
 - [kotlin-returns-unpinned-release](bugs/kotlin-returns-unpinned-release.md): Kotlin returns a stored release that no pinned key has signed
 - [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
+- [kotlin-trusts-proxy-conflict](bugs/kotlin-trusts-proxy-conflict.md): The Kotlin client reports `NOT_COUNTED` for a published update
 - [kotlin-upgrade-forgets-release-number](bugs/kotlin-upgrade-forgets-release-number.md): Kotlin returned release 0 for a damaged release of 0.5.0
 - [l1-penalty-is-amplified](bugs/l1-penalty-is-amplified.md): The default optimizer amplified the devices' L1 penalty in large rounds
 - [large-device-fails-every-round-after-retry](bugs/large-device-fails-every-round-after-retry.md): After a retry, one device with large norms failed every other sum of a secure job
@@ -604,6 +601,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [python-uses-truncated-prefetch](bugs/python-uses-truncated-prefetch.md): The Python SDK used a truncated prefetch as verified
 - [qlora-adapter-contains-base-state](bugs/qlora-adapter-contains-base-state.md): An adapter on a quantized base contained the base's quantization state
 - [quantization-observers-stay-frozen](bugs/quantization-observers-stay-frozen.md): `save_module` froze the observers of quantization-aware training
+- [query-generator-runs-on-loop-thread](bugs/query-generator-runs-on-loop-thread.md): A query function that is a generator runs on the event loop's thread
 - [query-omits-numpy-booleans](bugs/query-omits-numpy-booleans.md): A query omitted NumPy's booleans, and ordinary Thai and Tamil words
 - [query-string-replaces-cached-model](bugs/query-string-replaces-cached-model.md): One request without a token replaced a model in the CDN's cache
 - [range-downloads-exhaust-memory](bugs/range-downloads-exhaust-memory.md): Downloads with a bounded range still exhausted an aggregator's memory
@@ -732,6 +730,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [single-reports-pause-healthy-job](bugs/single-reports-pause-healthy-job.md): Single reports of three different locales pause a healthy job
 - [skipped-release-blocks-job-deletion](bugs/skipped-release-blocks-job-deletion.md): A release that a withdrawal had skipped prevented the deletion of its model's job
 - [skipped-version-shows-other-metrics](bugs/skipped-version-shows-other-metrics.md): After a restore, `job metrics --version N` printed another model's metrics
+- [slot-state-fails-as-json](bugs/slot-state-fails-as-json.md): A `slot_state` that was stored as JSON cannot be decoded
 - [slow-commits-lengthen-check-in-period](bugs/slow-commits-lengthen-check-in-period.md): After a short pause, devices slept five times as long as the job could afford
 - [slow-minority-is-never-counted](bugs/slow-minority-is-never-counted.md): A slow group of under 5% of the phones was never counted
 - [slow-uploads-crash-aggregators](bugs/slow-uploads-crash-aggregators.md): An aggregator without a free descriptor exited when it read the network counters
@@ -759,6 +758,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
 - [stored-files-lack-cache-control](bugs/stored-files-lack-cache-control.md): Files in the artifact store had no Cache-Control
 - [stored-report-ignores-new-pins](bugs/stored-report-ignores-new-pins.md): A stored report went to a key holder that was no longer pinned
+- [stored-slot-outlives-job-change](bugs/stored-slot-outlives-job-change.md): A device sleeps until its stored slot although its named jobs have changed
 - [stricter-holder-blocks-rollback](bugs/stricter-holder-blocks-rollback.md): The manual omitted that one stricter key holder can block a job after a rollback
 - [swapped-entry-jobs-block-withdrawal](bugs/swapped-entry-jobs-block-withdrawal.md): Two jobs refuse each other's withdrawal
 - [sweep-fails-with-dataloader-workers](bugs/sweep-fails-with-dataloader-workers.md): A `DataLoader` with workers failed in the sweep and in the simulator
