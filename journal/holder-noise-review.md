@@ -65,7 +65,7 @@ The baseline's accuracy is 0.55 there. At 0.2, the same intervals need nearly th
 
 ## Limits
 
-- A holder that has lost its disk is the one faulty holder for the rest of a job with the default separation. A second loss ends the enforcement of the participation limit, and nothing reports that.
+- A holder that has lost its disk is the one faulty holder until it has [copied the others' ledgers](holder-noise.md#after-a-lost-disk).
 - One faulty holder can stop a job, or use up its rounds, by stating a large last index. It learns nothing by that.
 - The report is the coordinators' record. `rookfl verify` checks the signatures behind it, and only the holders' operators know that `job_budgets` was never removed.
 - An enrollment service that gives one device a second ID gives it a second budget.

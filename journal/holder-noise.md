@@ -48,10 +48,28 @@ was endorsed and lost is charged by the next version. Holders keep an 8-byte tag
 
 The tail has no bound that devices enforce in one norm, so its masks are withheld, and such a job has no metrics per round. With 2% of the budget, a round's accuracy would have had a standard error of over a point.
 
+## After a lost disk
+
+Each released sum is in the ledgers of three holders. An emptied holder learned no earlier sum, so [losses added up](bugs/lost-holder-disks-end-participation-limit.md). Holders have no connection to each other, and trust no server.
+
+| Option, compared by reasoning | Verdict |
+|---|---|
+| The leader sends its own list of participants | A deleted job has none, and dishonest servers would omit it. |
+| The endorsement covers a digest of the ledger | It changes the signed message, so two upgraded holders and two of 0.6.0 would have no quorum. |
+| Copy one job's ledger at its next attempt | An idle job would stay exposed, and each new job would need upgraded peers. |
+| **Copy two holders' whole ledgers before any noised sum** | Chosen. Two of the three others include one that has each sum. The third follows when it answers. |
+
+A holder cannot tell a first start from a loss, so a new cluster copies empty ledgers. A database of 0.6.0 copies none, which keeps the rolling upgrade.
+
+A page is encrypted with a key from the two holders' pinned signing keys. Signatures would have shown the servers the tags of deleted jobs. The page is bound to its sender, its first row and a random ID
+of the new database, so servers can neither replay one from before the loss, nor skip rows, nor return a holder's own page to it. They can only withhold pages, and the holder then refuses.
+
+A false page only adds refusals: lists are united, and a job ID with two budgets gets none.
+
 ## What remains
 
 - Without `job_budgets`, servers can use another job ID, with any noise or none.
-- A holder that has lost its disk knows the last index again after one round, and the participants only after `min_separation` rounds. Until then it counts as the one faulty holder.
+- A holder that has lost its disk counts as the one faulty holder until it has copied the ledgers. If a dishonest holder omits a sum that the third has missed, that sum stays unknown to it.
 - Example counts, and whether a device reports, are outside the guarantee.
 
 The [review](holder-noise-review.md) has further limits.

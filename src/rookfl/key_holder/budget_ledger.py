@@ -16,6 +16,8 @@ from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.system.serialization.hashing import hash_parts
 
 _TAG_DTYPE = np.dtype("<u8")
+# It equals no budget, so the holder endorses no sum of that job ID.
+_CONFLICTING_BUDGET = b"conflict"
 
 
 class RepeatedDeviceError(MaskingError):
@@ -99,6 +101,31 @@ def insert_sum(
     database.execute(
         "INSERT INTO noised_lists VALUES (?, ?, ?, ?)", (*key, noise.index, tags.tobytes())
     )
+
+
+def merge_budget(database: sqlite3.Connection, job_id: str, budget: bytes | None) -> None:
+    """Add another holder's record. It may be false, so it can only add refusals."""
+    database.execute(
+        "INSERT INTO budgets VALUES (?, ?) "
+        "ON CONFLICT (job_id) DO UPDATE SET budget = ? WHERE budget IS NOT excluded.budget",
+        (job_id, budget, _CONFLICTING_BUDGET),
+    )
+
+
+def merge_list(
+    database: sqlite3.Connection, job_id: str, series_name: str, sum_index: int, tags: bytes
+) -> None:
+    """Like `merge_budget`. Two holders can have different lists if only one was released."""
+    if len(tags) % _TAG_DTYPE.itemsize:
+        raise MaskingError(f"tags has {len(tags)} bytes; expected a multiple of 8")
+    key = job_id, series_name, sum_index
+    (stored_tags,) = database.execute(
+        "SELECT CAST(tags AS BLOB) FROM noised_lists "
+        "WHERE job_id = ? AND series_name = ? AND sum_index = ?",
+        key,
+    ).fetchone() or (b"",)
+    merged = np.unique(np.frombuffer(stored_tags + tags, _TAG_DTYPE))
+    database.execute("REPLACE INTO noised_lists VALUES (?, ?, ?, ?)", (*key, merged.tobytes()))
 
 
 def _get_expired_index(noise: NoisePlan) -> int:

@@ -12,8 +12,9 @@ import msgspec
 
 from rookfl.core.masking.descriptor import Attempt
 from rookfl.core.masking.noise_plans import NoisePlan
-from rookfl.key_holder import budget_ledger
+from rookfl.key_holder import budget_ledger, ledger_recovery
 from rookfl.key_holder.budget_ledger import Participants, RepeatedDeviceError
+from rookfl.node.key_holders.messages import LedgerKey, LedgerRecovery
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.hashing import hash_parts
 
@@ -84,6 +85,8 @@ class EndorsementCounts:
             is_copy = database.execute(
                 "DELETE FROM file_ids WHERE file_id != ?", (file_id,)
             ).rowcount
+            is_empty = not database.execute("SELECT 1 FROM counts LIMIT 1").fetchall()
+            ledger_recovery.create_table(database, is_incomplete=is_empty or bool(is_copy))
             database.execute("DELETE FROM file_ids")
             database.execute("INSERT INTO file_ids VALUES (?)", (file_id,))
             database.execute(
@@ -129,6 +132,18 @@ class EndorsementCounts:
         with self._open_transaction() as database:
             last_index = budget_ledger.select_last_index(database, job_id, noise)
             return last_index, budget_ledger.select_participants(database, job_id, noise)
+
+    def read_recovery(self, own_index: int) -> LedgerRecovery | None:
+        with self._open_transaction() as database:
+            return ledger_recovery.select_recovery(database, own_index)
+
+    def read_ledger_page(self, start_key: LedgerKey) -> ledger_recovery.PageContent:
+        with self._open_transaction() as database:
+            return ledger_recovery.select_page(database, start_key)
+
+    def insert_ledger_page(self, peer_index: int, page: ledger_recovery.PageContent) -> None:
+        with self._open_transaction() as database:
+            ledger_recovery.insert_page(database, peer_index, page)
 
     def check_list(
         self,

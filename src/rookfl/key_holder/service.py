@@ -19,6 +19,7 @@ from rookfl.key_holder.attempt import (
 )
 from rookfl.key_holder.budget_ledger import RepeatedDeviceError
 from rookfl.key_holder.endorsement_counts import EndorsementCounts
+from rookfl.key_holder.ledger_recovery import PageCipher
 from rookfl.key_holder.noise_source import NoiseSource
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.config import KeyHolderConfig
@@ -48,6 +49,7 @@ class KeyHolder:
         self._signing_key = signing_key
         self._counts = counts
         self._noise_source = NoiseSource(config, signing_key)
+        self._page_cipher = PageCipher(config, signing_key)
         self._removed_enrollment_keys = counts.record_enrollment_keys(config.enrollment_keys)
         self._lock = threading.Lock()
         # Both describe the reports since the last accepted one.
@@ -74,13 +76,19 @@ class KeyHolder:
                 case messages.EraseAttempts():
                     self._erase_round(request.job_id, request.round_id)
                     return None
+                case messages.ReadLedger():
+                    content = self._counts.read_ledger_page(request.start_key)
+                    return self._page_cipher.seal_page(request, content)
+                case messages.ImportLedger():
+                    return self._import_page(request.page)
                 case messages.GetStatus():
                     self._counts.check_health()
                     with self._lock:
                         keys = [*self._unused_keys, *self._attempts]
                         problem = self._describe_problem()
                     index, policy = self.config.holder_index, self.config.policy
-                    return messages.HolderStatus(index, self.public_key, policy, keys, problem)
+                    fields = index, self.public_key, policy, keys, problem
+                    return messages.HolderStatus(*fields, self._read_recovery())
         except MaskingError as error:
             raise create_violation(str(error)) from error
 
@@ -102,6 +110,18 @@ class KeyHolder:
             self._erase_unused_keys(lambda item: is_erased(item.attempt))
             self._erase_attempts(lambda state: is_erased(state.descriptor.attempt))
 
+    def _read_recovery(self) -> messages.LedgerRecovery | None:
+        """A holder without `holder_keys` adds no noise, and can verify no page."""
+        has_peers = bool(self._page_cipher.peer_indices)
+        return self._counts.read_recovery(self.config.holder_index) if has_peers else None
+
+    def _import_page(self, page: messages.LedgerPage) -> messages.LedgerRecovery | None:
+        if recovery := self._read_recovery():
+            content = self._page_cipher.open_page(page, recovery.recovery_id)
+            peer_index = self._page_cipher.peer_indices[page.sender_key]
+            self._counts.insert_ledger_page(peer_index, content)
+        return self._read_recovery()
+
     def _create_key(self, request: messages.CreateAttemptKey) -> messages.CreatedKey:
         policy, attempt, quorum = self.config.policy, request.attempt, request.quorum
         if max(len(attempt.job_id), len(attempt.base_digest)) > _MAX_IDENTIFIER_LENGTH:
@@ -113,6 +133,13 @@ class KeyHolder:
             )
         noise = request.noise
         self._noise_source.check_plan(attempt.job_id, noise)
+        recovery = noise and self._read_recovery()
+        if recovery and len(recovery.start_keys) > messages.MAX_MISSING_LEDGER_COUNT:
+            message = (
+                "its database is new, and it adds no noise until a coordinator has copied the "
+                "budget ledgers of two other key holders to it; all need release 0.7.0 or later"
+            )
+            raise RefusalError(ErrorCode.NOT_FOUND, message)
         last_index, participants = self._counts.read_budget(attempt.job_id, noise)
         count = self._counts.read_count(attempt)
         # Devices verify only `base_digest`, so a `tensor_digest` never replaces it.

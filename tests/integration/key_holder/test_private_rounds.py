@@ -4,18 +4,20 @@ import asyncio
 import re
 import shutil
 import signal
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.node.key_holders.client import open_key_holder_client
 from testkit.guides import run_guide
 from testkit.jobs import Job
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import delete_job
 from testkit.secure_jobs import MODEL, SIZE, create_secure_config, lose_sum, wait_for_blocked_reason
-from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, poll_until
 
 
 @pytest.fixture(scope="module")
@@ -116,6 +118,24 @@ async def test_deleting_a_job_refunds_nothing(cluster, transport, epsilon, reaso
 
     opening = asyncio.create_task(job.open_round())
     await wait_for_blocked_reason(job, reason)
+    assert opening.cancel()
+
+
+async def test_idle_job_keeps_its_budget_through_the_loss_of_every_holders_disk(cluster, transport):
+    job = await create_job(Job(cluster, transport), PrivacyConfig(50, 1e-6, round_count=1))
+    await publish_zeros(job, 1)
+    await delete_job(job)
+
+    async with open_key_holder_client(cluster.read_node_config("aggregator-0")) as client:
+        for index, name in enumerate(cluster.key_holder_names):
+            await asyncio.to_thread(cluster.stop_node, name)
+            shutil.rmtree(cluster.directory / name / "data")
+            await start_holder(cluster, name)
+            await poll_until(partial(client.fetch_status, index), lambda x: not x.ledger_recovery)
+    await create_job(job, PrivacyConfig(50, 1e-6, round_count=1))
+
+    opening = asyncio.create_task(job.open_round())
+    await wait_for_blocked_reason(job, "have used all 1 training sums")
     assert opening.cancel()
 
 

@@ -1,12 +1,16 @@
 """Servers and one key holder get no sum with less noise than its budget has accounted for."""
 
+import contextlib
 import itertools
 import secrets
+import shutil
+import sqlite3
 
 import msgspec
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import structs
 
 from rookfl.auth.enrollment import issue_enrolled_token
 from rookfl.auth.signing_keys import create_signing_key, format_public_key, parse_signing_key
@@ -16,6 +20,7 @@ from rookfl.core.masking.noise_plans import NoiseBudget, NoisePlan, NoiseSeries
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.privacy.accounting import compute_budget_epsilon
 from rookfl.core.secure.plans import TaskPlan
+from rookfl.key_holder import ledger_recovery
 from rookfl.key_holder.endorsement_counts import EndorsementCounts
 from rookfl.key_holder.service import KeyHolder
 from rookfl.node.config import ListenerConfig
@@ -24,7 +29,6 @@ from rookfl.node.key_holders.config import JobBudget, KeyHolderConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.secure import masks
 from rookfl.protocol.secure.reports import create_report, parse_report
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import HolderKeys
 
 KEYS, ENROLLMENT_KEY = HolderKeys(), create_signing_key()
@@ -55,12 +59,38 @@ class Holders:
             policy=HolderPolicy(1, 1, 1),
             **settings,
         )
-        path = self._directory / f"{keys.public_keys[index].hex()}.sqlite"
+        path = self.get_path(index, keys)
         return KeyHolder(config, keys.signing_keys[index], EndorsementCounts(path))
+
+    def get_path(self, index, keys=KEYS):
+        return self._directory / f"{keys.public_keys[index].hex()}.sqlite"
+
+    def lose_disk(self, index):
+        self.get_path(index).unlink()
+        self.holders[index] = self.start_holder(index)
+
+    def drop_recovery_table(self, index):
+        """After its next start, the holder copies no ledger."""
+        with contextlib.closing(sqlite3.connect(self.get_path(index))) as database:
+            database.execute("DROP TABLE ledger_recovery")
+
+    def read_page(self, index, peer_index):
+        """Return the page of `peer_index` that holder `index` needs next, if any."""
+        status = self.holders[index].handle_request(messages.GetStatus())
+        if (recovery := status.ledger_recovery) and (key := recovery.start_keys.get(peer_index)):
+            request = messages.ReadLedger(status.signing_key, recovery.recovery_id, key)
+            return self.holders[peer_index].handle_request(request)
+        return None
+
+    def copy_ledger(self, index, peer_index):
+        while page := self.read_page(index, peer_index):
+            self.holders[index].handle_request(messages.ImportLedger(page))
 
     def open_attempt(self, noise, device_id=None, indices=range(4), plan=PLAN, job_id="job"):
         """One device sends zeros. `noise` may be a list with one plan per holder."""
         round_id, self.indices = next(self._round_ids), indices
+        for index, peer_index in itertools.permutations(indices, 2):
+            self.copy_ledger(index, peer_index)
         attempt = Attempt(job_id, round_id, round_id, f"model-{round_id}")
         plans = noise if isinstance(noise, list) else [noise] * 4
         keys = tuple(
@@ -149,10 +179,13 @@ def test_noise_cancels_although_a_holder_is_absent_or_has_restarted_in_each_sum(
     ],
 )
 def test_an_honest_holder_of_every_quorum_enforces_the_budget(
-    holders, tmp_path, first, second, noise, device_id, message
+    holders, first, second, noise, device_id, message
 ):
+    # No later copy gives the list to the holder that `first` omits.
+    holders.open_attempt(None)
     holders.read_noise(plan_noise(5), "device", first)
-    (tmp_path / f"{KEYS.public_keys[0].hex()}.sqlite").unlink()
+    holders.lose_disk(0)
+    holders.drop_recovery_table(0)
     holders.holders = [holders.start_holder(index) for index in range(4)]
 
     with pytest.raises(RefusalError, match=message):
@@ -173,6 +206,7 @@ def test_limit_applies_within_the_separation_the_series_and_the_job(holders):
 
 
 def test_job_id_with_an_exact_sum_gets_no_budget(holders):
+    holders.open_attempt(None)
     holders.read_noise(None, indices=QUORUMS[0])
     with pytest.raises(RefusalError, match="has sums with no privacy budget"):
         holders.read_noise(plan_noise(1), indices=QUORUMS[2])
@@ -204,7 +238,11 @@ def test_holders_that_expect_different_noise_release_nothing(holders):
 
 
 def test_holder_adds_no_noise_together_with_unpinned_holders(holders):
-    holders.holders[:2] = [holders.start_holder(index, HolderKeys("other")) for index in (0, 1)]
+    holders.open_attempt(None)
+    pinned_holders = holders.holders
+    holders.holders = [holders.start_holder(index, HolderKeys("other")) for index in range(4)]
+    holders.open_attempt(None)
+    holders.holders[2:] = pinned_holders[2:]
     holders.open_attempt(plan_noise(1), indices=(0, 1, 2))
     with pytest.raises(RefusalError, match="is not pinned"):
         holders.endorse_list(2)
@@ -232,14 +270,98 @@ def test_node_file_limits_the_jobs_and_their_budgets(tmp_path):
         Holders(tmp_path, holder_keys=()).open_attempt(plan_noise(2))
 
 
-@mark_known_bug("lost-holder-disks-end-participation-limit")
-def test_participation_limit_outlasts_successive_disk_losses(holders, tmp_path):
-    budget = NoiseBudget({"a": NoiseSeries(9, 9, 1.0)})
-    holders.read_noise(plan_noise(1, budget=budget), "device")
-    for index in QUORUMS[0]:
-        (tmp_path / f"{KEYS.public_keys[index].hex()}.sqlite").unlink()
-        holders.holders[index] = holders.start_holder(index)
-        holders.read_noise(plan_noise(index + 2, budget=budget))
+SINGLE_USE_BUDGET = NoiseBudget({"a": NoiseSeries(9, 9, 1.0)})
 
-    with expect_bug(), pytest.raises(RefusalError, match="participation limit"):
-        holders.read_noise(plan_noise(5, budget=budget), "device", QUORUMS[0])
+
+def test_participation_limit_outlasts_successive_disk_losses(holders):
+    holders.read_noise(plan_noise(1, budget=SINGLE_USE_BUDGET), "device")
+    for index in QUORUMS[0]:
+        holders.lose_disk(index)
+        holders.read_noise(plan_noise(index + 2, budget=SINGLE_USE_BUDGET))
+
+    with pytest.raises(RefusalError, match="participation limit"):
+        holders.read_noise(plan_noise(5, budget=SINGLE_USE_BUDGET), "device", QUORUMS[0])
+
+
+@pytest.mark.parametrize("peer_indices", list(itertools.combinations([0, 1, 3], 2)))
+def test_any_two_ledgers_restore_the_budgets_indices_and_devices(
+    holders, monkeypatch, peer_indices
+):
+    monkeypatch.setattr(ledger_recovery, "_MAX_ROW_COUNT", 2)
+    holders.read_noise(None, job_id="exact")
+    for index, quorum in enumerate([(0, 1, 2), (1, 2, 3), (0, 2, 3)], 1):
+        holders.read_noise(plan_noise(index, budget=SINGLE_USE_BUDGET), f"d{index}", quorum)
+    holders.lose_disk(2)
+    for peer_index in peer_indices:
+        holders.copy_ledger(2, peer_index)
+        holders.holders[2] = holders.start_holder(2)
+
+    holders.copy_ledger = lambda *_: None
+    cases = [(4, f"d{index}", "participation limit") for index in (1, 2, 3)]
+    for index, device_id, message in [*cases, (3, None, "has index 3")]:
+        holders.open_attempt(plan_noise(index, budget=SINGLE_USE_BUDGET), device_id, (0, 1, 2))
+        with pytest.raises(RefusalError, match=message):
+            holders.endorse_list(2)
+    for job_id, message in ("job", "another privacy budget"), ("exact", "no privacy budget"):
+        with pytest.raises(RefusalError, match=message):
+            holders.open_attempt(plan_noise(4), indices=[2], job_id=job_id)
+
+
+def test_servers_cannot_skip_forge_replay_or_read_a_ledger(holders):
+    stale_page = holders.read_page(0, 1)
+    holders.read_noise(plan_noise(1), "device")
+    holders.lose_disk(0)
+    holder, page = holders.holders[0], holders.read_page(0, 1)
+    recovery_id = holder.handle_request(messages.GetStatus()).ledger_recovery.recovery_id
+    request = messages.ReadLedger(KEYS.public_keys[1], recovery_id, ("", "", -1))
+    own_page, unpinned_key = holder.handle_request(request), HolderKeys("other").public_keys[1]
+
+    for invalid_page in [
+        stale_page,
+        own_page,
+        structs.replace(own_page, sender_key=page.sender_key),
+        structs.replace(page, sender_key=KEYS.public_keys[2]),
+        structs.replace(page, sender_key=unpinned_key),
+        structs.replace(page, content=page.content[:-1]),
+        structs.replace(page, content=b""),
+    ]:
+        with pytest.raises(RefusalError, match=r"page is invalid|no other key holder's key"):
+            holder.handle_request(messages.ImportLedger(invalid_page))
+    with pytest.raises(RefusalError, match="no other key holder's key"):
+        holder.handle_request(structs.replace(request, recipient_key=unpinned_key))
+    assert BUDGET.encode() not in page.content
+    # This page ends the ledger, but skips its rows.
+    request = messages.ReadLedger(KEYS.public_keys[0], recovery_id, ("later", "", 0))
+    holder.handle_request(messages.ImportLedger(holders.holders[2].handle_request(request)))
+    holders.copy_ledger(0, 1)
+
+    request = messages.CreateAttemptKey(Attempt("job", 9, 9, "model"), 1, "", plan_noise(2))
+    with pytest.raises(RefusalError, match="ledgers of two other key holders"):
+        holder.handle_request(request)
+    assert holder.handle_request(messages.CreateAttemptKey(Attempt("exact", 1, 1, "model"), 1))
+    holders.copy_ledger(0, 2)
+    assert holder.handle_request(request).last_noise_index == 1
+
+
+@pytest.mark.parametrize("peer_indices", [(1, 3), (3, 1)])
+def test_ledger_with_another_budget_cannot_replace_the_true_one(holders, peer_indices):
+    holders.read_noise(plan_noise(1), indices=(0, 1, 2))
+    false_noise = plan_noise(2, budget=SINGLE_USE_BUDGET)
+    counts, attempt = EndorsementCounts(holders.get_path(3)), Attempt("job", 9, 9, "model")
+    assert counts.increment_count(attempt, counts.read_count(attempt), ["m"], ["d"], false_noise)
+    holders.lose_disk(0)
+    for peer_index in peer_indices:
+        holders.copy_ledger(0, peer_index)
+    with pytest.raises(RefusalError, match="another privacy budget"):
+        holders.open_attempt(false_noise, indices=[0])
+
+
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_copied_database_needs_the_ledgers_and_an_upgraded_one_does_not(holders, tmp_path, is_copy):
+    holders.read_noise(plan_noise(1))
+    if is_copy:
+        shutil.copy(holders.get_path(0), tmp_path / "copy").replace(holders.get_path(0))
+    else:
+        holders.drop_recovery_table(0)
+    status = holders.start_holder(0).handle_request(messages.GetStatus())
+    assert bool(status.ledger_recovery) == is_copy

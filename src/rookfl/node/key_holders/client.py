@@ -40,7 +40,7 @@ from rookfl.core.masking.endorsements import (
 )
 from rookfl.core.masking.noise_plans import NoisePlan
 from rookfl.core.masking.policy import HolderPolicy, combine_policies
-from rookfl.node.config import AggregatorConfig, NodeConfig
+from rookfl.node.config import AggregatorConfig, CoordinatorConfig, NodeConfig
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.certificates import create_holder_context
 from rookfl.node.key_holders.connection import (
@@ -49,6 +49,7 @@ from rookfl.node.key_holders.connection import (
     Registration,
     get_registration_timeout,
 )
+from rookfl.node.key_holders.ledger_relay import LedgerRelay
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, UnavailableError
 from rookfl.protocol.secure.masks import (
     TAIL_DTYPE,
@@ -111,6 +112,8 @@ class KeyHolderClient:
             )
             for index in range(HOLDER_COUNT)
         ]
+        self.ledger_relay = LedgerRelay(self.connections)
+        self.relays_ledgers = isinstance(config, CoordinatorConfig)
 
     @property
     def is_configured(self) -> bool:
@@ -127,7 +130,13 @@ class KeyHolderClient:
 
         async def create_key(index: int) -> messages.CreatedKey:
             request = messages.CreateAttemptKey(attempt, quorum, tensor_digest, noise)
-            reply = await self.connections[index].send_request(request, _KEY_DECODER)
+            try:
+                reply = await self.connections[index].send_request(request, _KEY_DECODER)
+            except RefusalError as error:
+                if error.code != ErrorCode.NOT_FOUND:
+                    raise
+                await self.ledger_relay.wait_for_copies(await self.fetch_status(index))
+                reply = await self.connections[index].send_request(request, _KEY_DECODER)
             self._check_identity(index, reply.key.holder_index, reply.key.signing_key)
             verify_attempt_key(attempt, reply.key)
             if noise and reply.last_noise_index is None:
@@ -412,5 +421,6 @@ async def open_key_holder_client(config: NodeConfig) -> AsyncIterator[KeyHolderC
         try:
             yield client
         finally:
+            client.ledger_relay.cancel_copies()
             for task in tasks:
                 task.cancel()

@@ -1,19 +1,32 @@
 """Requests to a key holder. Each is one MessagePack POST, and can be repeated.
 
-A refusal is an `ErrorReply`: `not_found` if the holder has no key for the descriptor, and
-`forbidden` if the request violates its policy.
+A refusal is an `ErrorReply`: `not_found` if the holder has no key for the descriptor or lacks the
+budget ledger for a key, and `forbidden` if the request violates its policy.
 """
 
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from rookfl.core.masking.descriptor import Attempt, AttemptKey, Descriptor, Signature
+from rookfl.core.masking.descriptor import (
+    Attempt,
+    AttemptKey,
+    Descriptor,
+    HolderIndex,
+    PublicKey,
+    Signature,
+)
 from rookfl.core.masking.noise_plans import MAX_SUM_COUNT, NoisePlan
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.node.config import PublicKeyText
 
 KEY_HOLDER_PATH = "/v1/key-holder"
+MAX_LEDGER_PAGE_SIZE = 8 * 2**20
+# Of the three other holders' ledgers. Two of them have each released sum.
+MAX_MISSING_LEDGER_COUNT = 1
+
+# A job ID, the name of a series and the index of a sum.
+LedgerKey = tuple[str, str, Annotated[int, Meta(ge=-1, le=MAX_SUM_COUNT)]]
 
 
 class SealedReport(Struct, frozen=True, array_like=True):
@@ -101,6 +114,35 @@ class EraseAttempts(Struct, frozen=True, tag=True):
     round_id: int
 
 
+class LedgerRecovery(Struct, frozen=True):
+    """The budget ledgers that a holder with an empty or copied database has yet to copy."""
+
+    # It is random, so no page from before the loss is valid.
+    recovery_id: bytes
+    # By the sender's index: the last row that the holder has.
+    start_keys: dict[HolderIndex, LedgerKey]
+
+
+class ReadLedger(Struct, frozen=True, tag=True):
+    """The reply is a `LedgerPage`."""
+
+    recipient_key: PublicKey
+    recovery_id: bytes
+    start_key: LedgerKey
+
+
+class LedgerPage(Struct, frozen=True):
+    sender_key: PublicKey
+    # Only the recipient can decrypt it.
+    content: bytes
+
+
+class ImportLedger(Struct, frozen=True, tag=True):
+    """The reply is the next `LedgerRecovery`, or nil after the last page of all."""
+
+    page: LedgerPage
+
+
 class GetStatus(Struct, frozen=True, tag=True):
     """The reply is a `HolderStatus`."""
 
@@ -113,8 +155,16 @@ class HolderStatus(Struct, frozen=True):
     encryption_keys: list[bytes]
     # Set while it refuses the reports of every device, or the tokens of a caller's enrollment key.
     problem: str | None = None
+    ledger_recovery: LedgerRecovery | None = None
 
 
 HolderRequest = (
-    CreateAttemptKey | RegisterReports | EndorseList | ReleaseSums | EraseAttempts | GetStatus
+    CreateAttemptKey
+    | RegisterReports
+    | EndorseList
+    | ReleaseSums
+    | EraseAttempts
+    | ReadLedger
+    | ImportLedger
+    | GetStatus
 )

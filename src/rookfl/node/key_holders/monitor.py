@@ -1,4 +1,7 @@
-"""A node's view of the key holders, for its heartbeat and a coordinator's status pages."""
+"""A node's view of the key holders, for its heartbeat and a coordinator's status pages.
+
+A coordinator also starts the copies of the budget ledgers that a holder lacks.
+"""
 
 import asyncio
 import logging
@@ -45,6 +48,8 @@ class KeyHolderMonitor:
         except ProtocolError as error:
             problem = str(error).removeprefix(f"{error.code}: ")
             return KeyHolderStatus(address.name, address.url, is_ready=False, problem=problem)
+        if self._client.relays_ledgers:
+            self._client.ledger_relay.start_copies(status)
         return KeyHolderStatus(
             address.name,
             address.url,

@@ -1,0 +1,53 @@
+"""A noised attempt copies the budget ledgers to a key holder that has lost its disk."""
+
+import asyncio
+import secrets
+
+import pytest
+
+from rookfl.core.masking.descriptor import Attempt
+from rookfl.core.masking.noise_plans import NoiseBudget, NoisePlan, NoiseSeries
+from rookfl.key_holder.endorsement_counts import DATABASE_FILE, EndorsementCounts
+from rookfl.key_holder.ledger_recovery import LedgerRow, PageContent
+from rookfl.node.key_holders.client import AttemptLostError, open_key_holder_client
+from rookfl.protocol.errors import UnavailableError
+from testkit.key_holders import HolderCluster
+
+BUDGET = NoiseBudget({"a": NoiseSeries(99, 99, 1.0)})
+# The lists have 10 MiB, which is more than one page.
+LIST_COUNT, DEVICE_COUNT = 20, 65_536
+
+
+def open_counts(cluster, index):
+    path = cluster.directory / cluster.key_holder_names[index] / "data" / DATABASE_FILE
+    path.parent.mkdir(exist_ok=True)
+    return EndorsementCounts(path)
+
+
+async def test_attempt_waits_for_two_ledgers_of_several_pages(tmp_path):
+    cluster = HolderCluster.create(tmp_path, use_key_holders=True)
+    rows = [
+        LedgerRow("job", "a", index, BUDGET.encode(), secrets.token_bytes(8 * DEVICE_COUNT))
+        for index in range(1, LIST_COUNT + 1)
+    ]
+    for index in 1, 2:
+        open_counts(cluster, index).insert_ledger_page(3, PageContent(("", "", -1), rows))
+    names, arguments = cluster.key_holder_names, (Attempt("job", 1, 0, "model"), 1000, "")
+    noise = NoisePlan(BUDGET, "a", 1)
+
+    with cluster:
+        async with open_key_holder_client(cluster.read_node_config("coordinator-0")) as client:
+            for name in names[2:]:
+                await asyncio.to_thread(cluster.stop_node, name)
+            with pytest.raises(UnavailableError, match="cannot copy two budget ledgers") as caught:
+                await client.create_attempt_keys(*arguments, noise)
+            assert not isinstance(caught.value, AttemptLostError)
+            await asyncio.to_thread(cluster.start_node, names[2])
+            await asyncio.to_thread(cluster.wait_until_ready, names[:3])
+
+            created = await client.create_attempt_keys(*arguments, noise)
+
+    assert [key.holder_index for key in created.keys] == [0, 1, 2]
+    last_index, participants = open_counts(cluster, 0).read_budget("job", created.noise)
+    assert (last_index, created.noise.index) == (LIST_COUNT, LIST_COUNT + 1)
+    assert len(participants.sorted_tags) == LIST_COUNT * DEVICE_COUNT
