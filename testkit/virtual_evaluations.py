@@ -1,5 +1,6 @@
 """A secure job's evaluation in one process. Its masks are 0, because real ones cancel exactly."""
 
+import hashlib
 from collections import Counter
 
 import numpy as np
@@ -33,13 +34,14 @@ def evaluate_masked(config, devices, generator, account=None, policy=None, is_ch
     arguments = config, plan, evaluation, Attempt("job", 1, 1, ""), (), noise
     descriptor = masked_evaluations.create_score_descriptor(*arguments)
     bodies, entries = np.zeros((descriptor.slice_count, descriptor.value_count), np.int32), []
-    for locale, scores in devices:
+    for index, (locale, scores) in enumerate(devices):
         if scores:
+            pseudonym = hashlib.sha256(str(index).encode()).hexdigest()
             weight = plan.strata[stratum := f"{locale}/0"].correction_weight
             update = encode_score_words(descriptor, weight, scores, generator)
             assert np.linalg.norm(update.body) <= get_max_norm(descriptor)
-            bodies[select_slice(plan.secure, "", stratum)] += update.body
-            entries.append(UpdateEntry("", "", stratum, 1, weight, 0.0, 0.0, 0))
+            bodies[select_slice(plan.secure, pseudonym, stratum)] += update.body
+            entries.append(UpdateEntry(pseudonym, "", stratum, 1, weight, 0.0, 0.0, 0))
     for _ in range(SEED_COUNT if noise else 0):
         words = draw_noise(generator.bytes(32), "job", noise, get_max_norm(descriptor), bodies.size)
         bodies += words.reshape(bodies.shape)

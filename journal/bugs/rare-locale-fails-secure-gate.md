@@ -9,6 +9,6 @@ An independent tester (a model) gave 2 of 200 phones a second locale. The gate r
 **Fix.** A locale with 90% of the pool's invitations has the pool's mean. The pool takes the smallest locale that reaches that share, if there is one. Otherwise the refusal names the cause, and `--min-locale-share 1` always lifts it.
 
 **Cost and limits.** That locale is listed as `other`, and a gain of the pool's other devices hides up to a ninth as much harm to it. With eight equal locales and 2% to 5% in rare ones, no locale reaches the share, and the
-default gate still refuses until `cohort_size` gives the rare ones a slice. Giving them no weight would be exact for the large locale, but the overall mean would then miss any harm to them.
+pool [takes part of one](rare-locales-take-large-locale-slice.md). Giving them no weight would be exact for the large locale, but the overall mean would then miss any harm to them.
 
 **Test.** `test_few_devices_of_another_locale_do_not_fail_the_gate` in `tests/unit/core/quality/test_masked_scores.py`.

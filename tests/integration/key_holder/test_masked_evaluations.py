@@ -87,6 +87,22 @@ async def test_gate_compares_each_locale_and_a_device_scores_a_model_once(job):
     await job.operator.cancel_evaluation(job.job_id, 2)
 
 
+async def test_pool_of_a_rare_locale_takes_part_of_the_largest_one(job):
+    # A slice needs 19 expected reports, so the pool lacks 14.5, and "en" can spare 21.
+    await create_job(job, 89, min_metric_group_size=10)
+    for index, device in enumerate(job.devices):
+        device.set_locale("en" if index < 80 else "hi")
+    await job.operator.start_evaluation(job.job_id, create_model(3), 0)
+
+    assert await run_round(job.devices, [0] * 80 + [2] * 9) == [Outcome.ACCEPTED] * 89
+
+    scores = await wait_for_scores(job)
+    large, pool = scores.locales["en"], scores.locales["other"]
+    assert large.baseline.mean == pytest.approx(4, abs=1e-3)
+    assert pool.baseline.mean == pytest.approx(4 + 2 * 9 / pool.device_count, abs=1e-3)
+    assert large.device_count + pool.device_count == 89
+
+
 async def test_private_result_has_noise_and_survives_the_loss_of_a_holder(job):
     await create_job(job, 4, privacy=PrivacyConfig(1000, 1e-3, 1), clip_norm=8.0)
     await run_round(job.devices, [0] * 4)

@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
-from msgspec import structs
+from msgspec import UNSET, UnsetType, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import split_stratum
@@ -38,6 +38,8 @@ _COUNT_MARGIN, _NOISE_MARGIN = 3.0, 10.0
 _MAX_SLICE_COUNT = 32
 # Each node derives the descriptor, also that of a round which an earlier release has opened.
 _FIRST_WIDENED_FORMAT = 7
+# An earlier release ignores `SecurePlan.pooled_fraction`.
+_FIRST_SPLIT_FORMAT = 7
 
 
 def create_weighted_plan(
@@ -82,13 +84,20 @@ def add_locale_slices(
     listed = [n for n in ranked if expected_counts[n] >= min_count and n != POOLED_STRATUM]
     del listed[_MAX_SLICE_COUNT - 1 :]
     pooled = [name for name in ranked if name not in listed]
-    if listed and 0 < sum(expected_counts[name] for name in pooled) < min_count:
-        # A listed locale joins the pool: if possible, one that the pool then represents.
+    missing_count = min_count - sum(expected_counts[name] for name in pooled)
+    fraction: float | UnsetType = UNSET
+    if listed and pooled and missing_count > 0:
+        # If possible, the pool takes a locale that it then represents, or else part of the largest.
         min_size = sum(invited_counts[n] for n in pooled) * MIN_POOL_SHARE / (1 - MIN_POOL_SHARE)
-        listed.remove(next((n for n in listed[::-1] if invited_counts[n] > min_size), listed[-1]))
+        represented = next((n for n in listed[::-1] if invited_counts[n] > min_size), None)
+        can_split = expected_counts[listed[0]] - missing_count >= min_count
+        if represented is None and can_split and config.format_version >= _FIRST_SPLIT_FORMAT:
+            fraction = missing_count / expected_counts[listed[0]]
+        else:
+            listed.remove(listed[-1] if represented is None else represented)
     locales = *listed, *[POOLED_STRATUM] * (len(listed) < len(ranked))
     secure = SecurePlan(len(locales), scores.SCORE_BIT_COUNT, 1.0, 0, slice_locales=locales)
-    return structs.replace(plan, secure=secure)
+    return structs.replace(plan, secure=structs.replace(secure, pooled_fraction=fraction))
 
 
 def list_subject_digests(models: Sequence[EvaluatedModel]) -> tuple[str, ...]:

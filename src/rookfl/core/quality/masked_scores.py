@@ -66,6 +66,12 @@ class _Slice(NamedTuple):
     # Of each word.
     noise_deviation: float
     rounding_deviation: float
+    # The invitations that `SecurePlan.pooled_fraction` adds. They count in their own locale's size.
+    moved_count: float
+
+    @property
+    def represented_count(self) -> float:
+        return self.invited_count + self.moved_count
 
     @property
     def completed_count(self) -> float:
@@ -87,7 +93,7 @@ class _Slice(NamedTuple):
     @property
     def scale(self) -> float:
         """With this factor the reports stand for the invitations, which corrects the dropout."""
-        return self.invited_count / self.completed_weight
+        return self.represented_count / self.completed_weight
 
     @property
     def word_deviation(self) -> float:
@@ -108,11 +114,14 @@ def summarize_masked_scores(
     assert secure.slice_locales
     invited_counts, pooled_counts = [0] * secure.slice_count, Counter[str]()
     for name, stratum in plan.strata.items():
-        index = select_slice(secure, "", name)
+        index = select_slice(structs.replace(secure, pooled_fraction=UNSET), "", name)
         invited_counts[index] += stratum.invited_count
         if secure.slice_locales[index] == POOLED_STRATUM != (locale := split_stratum(name)[0]):
             pooled_counts[locale] += stratum.invited_count
-    max_size = MIN_POOL_SHARE * pooled_counts.total()
+    moved_counts = np.zeros(secure.slice_count)
+    if secure.pooled_fraction:
+        moved_counts[[0, -1]] = np.multiply((-1, 1), secure.pooled_fraction * invited_counts[0])
+    max_size = MIN_POOL_SHARE * (pooled_counts.total() + moved_counts[-1])
     omitted_size = max((count for count in pooled_counts.values() if count < max_size), default=0)
     weights: list[list[float]] = [[] for _ in invited_counts]
     for entry in entries:
@@ -125,9 +134,16 @@ def summarize_masked_scores(
         start = sorted(config.metrics).index(name) * METRIC_LENGTH
         rows = bodies[:, start : start + METRIC_LENGTH] / unit
         slices = {
-            locale: _Slice(count, np.array(items), words, deviation, len(items) ** 0.5 / 2 / unit)
-            for locale, count, items, words in zip(
-                secure.slice_locales, invited_counts, weights, rows, strict=True
+            locale: _Slice(
+                count, np.array(items), words, deviation, len(items) ** 0.5 / 2 / unit, moved
+            )
+            for locale, count, items, words, moved in zip(
+                secure.slice_locales,
+                invited_counts,
+                weights,
+                rows,
+                moved_counts.tolist(),
+                strict=True,
             )
         }
         for item in slices.values():
@@ -298,7 +314,9 @@ def _estimate_group(
         noise_variance += (part.scale * residual * part.noise_deviation / part.completed_count) ** 2
     minimum, maximum = metric_range
     standard_error = math.sqrt(sampling_variance + noise_variance) / weight * (maximum - minimum)
-    shares = np.array([part.invited_count * bool(n) for part, n in zip(parts, counts, strict=True)])
+    shares = np.array(
+        [part.represented_count * bool(n) for part, n in zip(parts, counts, strict=True)]
+    )
     effective_count = shares.sum() ** 2 / (shares**2 @ (1 / np.maximum(counts, 1)) or 1)
     margin = compute_t_quantile(max(1.0, effective_count - 1)) * standard_error
     mean = float(mean) * (maximum - minimum) + (minimum + offset * (maximum - minimum)) * bool(

@@ -17,6 +17,7 @@ from rookfl.core.records.secure import SecurePlan
 # A slice has at most twice its even share of the values, and at most half of them.
 _MAX_SHARE_RATIO = 2
 _MAX_FRACTION = 0.5
+_POSITION_COUNT = 2**16
 
 
 class Segment(NamedTuple):
@@ -40,6 +41,9 @@ def select_slice(secure: SecurePlan, pseudonym: str, stratum: str) -> int:
     if not (locales := secure.slice_locales):
         return get_slice_index(pseudonym, secure.slice_count)
     locale = split_stratum(stratum)[0]
+    if secure.pooled_fraction and locale == locales[0]:
+        position = get_slice_index(pseudonym, _POSITION_COUNT) / _POSITION_COUNT
+        return len(locales) - 1 if position < secure.pooled_fraction else 0
     return locales.index(locale) if locale in locales else len(locales) - 1
 
 

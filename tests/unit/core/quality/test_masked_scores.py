@@ -22,6 +22,7 @@ from rookfl.core.records.quality import GroupCounts
 from rookfl.core.records.releases import Gate
 from rookfl.protocol.job_config import convert_job_config
 from testkit import virtual_evaluations
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.virtual_evaluations import evaluate_masked
 
 TABLE = {"secure_aggregation": {}, "metrics": {"accuracy": [0, 1]}}
@@ -142,6 +143,62 @@ def test_few_devices_of_another_locale_do_not_fail_the_gate(counts):
         failures = list_gate_failures(Gate(), evaluate_masked(CONFIG, devices, generator), CONFIG)
         assert bool(failures) == is_refused
         assert all("is worse" in failure for failure in failures)
+
+
+def draw_equal_locales(generator, changes, rare_count):
+    """Eight locales have 735 invitations each, and 60% of all devices report."""
+    devices = []
+    for locale, count in [(f"l{index}", 735) for index in range(8)] + [("sw", rare_count)]:
+        devices += draw_devices(generator, {locale: changes.get(locale, 0.05)}, count)
+    return [(locale, scores if generator.random() < 0.75 else None) for locale, scores in devices]
+
+
+@JOBS
+@pytest.mark.parametrize("rare_count", [120, 240])
+def test_rare_locales_take_no_large_locales_slice(config, account, rare_count):
+    generator = np.random.default_rng(10)
+    for harmed_locale in None, "l0", "l7":
+        devices = draw_equal_locales(generator, {harmed_locale: -0.05}, rare_count)
+        evaluation = evaluate_masked(config, devices, generator, account)
+        failures = [x.partition(":")[0] for x in list_gate_failures(Gate(), evaluation, config)]
+        # A private job's refusal may first describe the noise.
+        expected = [f"accuracy with locale={harmed_locale} is worse"] * bool(harmed_locale)
+        assert failures[-1:] == expected
+        scores = evaluation.metrics["accuracy"]
+        assert min(x.device_count for x in scores.locales.values()) >= 150
+        assert [x.invited_count for x in scores.counts.values()][1:] == [735] * 8 + [rare_count]
+
+
+def test_overall_interval_covers_the_fleet_if_the_pool_has_part_of_a_locale():
+    generator, errors = np.random.default_rng(11), []
+    for _ in range(10):
+        devices = draw_equal_locales(generator, {"l0": 0.2, "sw": -0.2}, 120)
+        scores = evaluate_masked(CONFIG, devices, generator).metrics["accuracy"]
+        expected = (735 * (0.2 + 7 * 0.05) - 120 * 0.2) / 6000
+        difference = scores.overall.difference
+        errors.append((difference.mean - expected) / difference.standard_error)
+        assert scores.locales["l0"].difference.mean == pytest.approx(0.2, abs=0.01)
+    assert np.abs(errors).max() < 3
+
+
+@mark_known_bug("small-secure-cohort-pools-large-locale")
+def test_gate_passes_if_no_locale_can_spare_devices_for_the_pool():
+    generator, devices = np.random.default_rng(13), []
+    for locale, count in [(f"l{index}", 480) for index in range(8)] + [("sw", 80)]:
+        devices += draw_devices(generator, {locale: 0.05}, count)
+    failures = list_gate_failures(Gate(), evaluate_masked(CONFIG, devices, generator), CONFIG)
+    assert all("raise cohort_size" in failure for failure in failures)
+    with expect_bug():
+        assert failures == []
+
+
+def test_large_locale_in_a_filled_pool_is_not_represented_by_it():
+    generator = np.random.default_rng(12)
+    devices = draw_devices(generator, {"en": 0.1}, 1500) + draw_devices(
+        generator, {"sw": -0.05}, 200
+    )
+    failures = list_gate_failures(Gate(), evaluate_masked(CONFIG, devices, generator), CONFIG)
+    assert "a locale with 200 of 1700 invited devices has no mean of its own" in failures[0]
 
 
 @pytest.mark.parametrize("metric", ["accuracy", "loss"])

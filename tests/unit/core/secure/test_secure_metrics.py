@@ -20,7 +20,7 @@ VALUES = np.ones(1, np.float32)
 PARAMETERS = create_parameters(1, has_metric_factors=True)
 
 
-def publish_losses(job, groups):
+def publish_losses(job, groups, example_counts=None):
     """Each group is a stratum, its invited count, its completed count and its loss."""
     config, parent, round_id = job.config, job.latest, job.manifest.round_id + 1
     invited_counts = Counter({stratum: count for stratum, count, *_ in groups})
@@ -30,7 +30,8 @@ def publish_losses(job, groups):
     for stratum, _, completed_count, loss in groups:
         for index in range(completed_count):
             key = f"{total.report_count:032x}"
-            total.add_delta(key, key, VALUES, stratum, 1 + index % 4, {"loss": loss})
+            example_count = example_counts[stratum] if example_counts else 1 + index % 4
+            total.add_delta(key, key, VALUES, stratum, example_count, {"loss": loss})
     inputs = {"round_id": round_id, "config": config, "plan": plan, "total": total.total}
     inputs |= {"unmasking": total.create_unmasking(), "entries": total.entries.values()}
     job.set_latest(publication.derive_version(parent.record, parent.blobs, **inputs))
@@ -44,6 +45,15 @@ def test_mean_does_not_favor_a_small_locale(settings):
     job = InProcessJob({"w": VALUES}, 1000, **SECURE, **settings)
     mean = publish_losses(job, [("de/0", 200, 200, 4), ("en/0", 800, 800, 2)])
     assert mean == pytest.approx(0.2 * 4 + 0.8 * 2, abs=0.01)
+
+
+@mark_known_bug("secure-metrics-cap-example-counts")
+def test_mean_counts_more_examples_than_an_update_does():
+    job = InProcessJob({"w": VALUES}, 1000, **SECURE)
+    groups = [("en/0", 500, 500, 1), ("en/1", 500, 500, 5)]
+    mean = publish_losses(job, groups, {"en/0": 1000, "en/1": 10})
+    with expect_bug():
+        assert mean == pytest.approx((1000 + 5 * 10) / 1010, abs=0.02)
 
 
 def test_mean_corrects_the_dropout_of_earlier_rounds():
