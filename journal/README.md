@@ -239,7 +239,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
-- [lost-holder-disks-end-participation-limit](bugs/lost-holder-disks-end-participation-limit.md): Successive disk losses of key holders end a private job's participation limit
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
@@ -247,8 +246,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [recovered-holder-is-omitted-from-retries](bugs/recovered-holder-is-omitted-from-retries.md): After a key holder's disk is replaced, retries of that version tolerate no further restart
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
+- [secure-metrics-cap-example-counts](bugs/secure-metrics-cap-example-counts.md): A secure job's metric means count at most `max_example_count` examples per device
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [silent-dropouts-cost-a-deadline](bugs/silent-dropouts-cost-a-deadline.md): A round that silent dropouts leave below its quorum waits for its whole deadline
+- [small-secure-cohort-pools-large-locale](bugs/small-secure-cohort-pools-large-locale.md): A secure gate refuses if no locale can spare devices for the pool of rare ones
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
 - [uploaded-model-has-no-lineage](bugs/uploaded-model-has-no-lineage.md): A private job releases a non-private model that was exported and uploaded
@@ -518,6 +519,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
 - [lost-blob-makes-survivors-unready](bugs/lost-blob-makes-survivors-unready.md): After one blob was lost everywhere, any coordinator's outage made the others unready
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
+- [lost-holder-disks-end-participation-limit](bugs/lost-holder-disks-end-participation-limit.md): Successive disk losses of key holders ended a private job's participation limit
 - [lost-last-sum-blocks-private-job](bugs/lost-last-sum-blocks-private-job.md): A private job whose last sum was lost never finished
 - [lost-model-blocks-unrelated-rollout](bugs/lost-model-blocks-unrelated-rollout.md): One job's lost flagged model failed the rollouts of an unrelated job
 - [lost-page-hides-flagged-extension](bugs/lost-page-hides-flagged-extension.md): A lost page let a restore serve a copy of a flagged extension
@@ -606,6 +608,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [query-string-replaces-cached-model](bugs/query-string-replaces-cached-model.md): One request without a token replaced a model in the CDN's cache
 - [range-downloads-exhaust-memory](bugs/range-downloads-exhaust-memory.md): Downloads with a bounded range still exhausted an aggregator's memory
 - [rare-locale-fails-secure-gate](bugs/rare-locale-fails-secure-gate.md): A few phones of another locale made a secure job's gate refuse every model
+- [rare-locales-take-large-locale-slice](bugs/rare-locales-take-large-locale-slice.md): Rare locales took a large locale's slice, and a secure job's gate refused every model
 - [rare-rows-are-taken-for-decay](bugs/rare-rows-are-taken-for-decay.md): The gradients of rare words were taken for weight decay, and Adam's L2 penalty was not
 - [read-only-aggregator-abandons-rounds](bugs/read-only-aggregator-abandons-rounds.md): An aggregator with a read-only disk kept its shard, and no round published
 - [readded-node-keeps-retired-certificate](bugs/readded-node-keeps-retired-certificate.md): A node that was added again after a CA's rotation kept its retired certificate
