@@ -151,7 +151,10 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
                 task_group.create_task(webhook.run())
             task_group.create_task(watchdog.run())
             task_group.create_task(runtime.monitor_disk())
-            task_group.create_task(runtime.monitor_health())
+            task_group.create_task(coordinator.worker.run())
+            task_group.create_task(
+                runtime.monitor_health(coordinator.worker.read_total_cpu_seconds)
+            )
             task_group.create_task(balancer.run())
             task_group.create_task(monitoring.run())
             task_group.create_task(release_idle_memory(lambda: not _has_rounds(runtime.view)))

@@ -56,6 +56,7 @@ class Coordinator:
         self.forecaster = DiskForecaster(view, store)
         self._transport = transport
         self._deriver = VersionDeriver(view, transport, key_holders, self.replicator)
+        self.worker = self._deriver.steps.worker
         create_driver = partial(
             JobDriver,
             view,

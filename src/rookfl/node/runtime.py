@@ -5,6 +5,7 @@ import contextlib
 import functools
 import logging
 import secrets
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
 
@@ -129,12 +130,14 @@ class NodeRuntime:
                 view.status.is_disk_low = is_low
             await asyncio.sleep(_DISK_POLL_SECONDS)
 
-    async def monitor_health(self) -> None:
+    async def monitor_health(
+        self, read_cpu_seconds: Callable[[], float] = time.process_time
+    ) -> None:
         """Report this node's health, and keep its etcd requests off impaired coordinators."""
         view, previous = self.view, None
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(HealthMonitor(view, self.prober).run())
-            tasks.create_task(report_saturation(view.status))
+            tasks.create_task(report_saturation(view.status, read_cpu_seconds))
             tasks.create_task(report_isolation(view, self.key_holder_monitor))
             while True:
                 await asyncio.sleep(_HEALTH_POLL_SECONDS)

@@ -7,7 +7,7 @@ result depends only on the round and the checkpoints' digests, so the work can p
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -16,6 +16,7 @@ import msgspec
 
 from rookfl import tensors
 from rookfl.coordinator.leader.reduction import ShardReducer
+from rookfl.coordinator.leader.steps import StepRunner
 from rookfl.coordinator.leader.sum_readers import (
     MaskedSumReader,
     PlainSumReader,
@@ -57,10 +58,6 @@ logger = logging.getLogger(__name__)
 _MIN_PARALLEL_MODEL_SIZE = 2**19
 # After a round's opening, whose assignments need the cores first.
 _PRELOAD_DELAY_SECONDS = 2.0
-# More would keep the GIL and the cores from the heartbeats (journal/many-jobs-at-once.md).
-_MAX_CONCURRENT_STEP_COUNT = 2
-# A step then starts in any case, so that the long ones of other jobs cannot block it.
-_MAX_STEP_WAIT_SECONDS = 10.0
 
 Result = TypeVar("Result")
 
@@ -71,6 +68,7 @@ class Derivation(NamedTuple):
 
 
 class _Inputs(NamedTuple):
+    # The parent's, without the large ones that the local disk has.
     blobs: dict[str, bytes]
     # With its tensor rules.
     plan: RoundPlan
@@ -116,13 +114,13 @@ class VersionDeriver:
     ) -> None:
         self.reducer = ShardReducer(view, transport)
         self.unmasker = RoundUnmasker(view, key_holders)
+        self.steps = StepRunner()
         self._view = view
         self._replicator = replicator
         # By job ID. A follower that becomes the leader continues with its own result.
         self._derivations: dict[str, _SharedDerivation] = {}
         # By job ID: the active round's ID, and its inputs.
         self._preloads: dict[str, tuple[int, asyncio.Task[_Inputs]]] = {}
-        self._step_slots = asyncio.Semaphore(_MAX_CONCURRENT_STEP_COUNT)
         view.events.job_listeners.append(self._discard_derivation)
         view.events.job_listeners.append(self._schedule_preload)
         self._ready_instances: set[str] = set()
@@ -233,21 +231,26 @@ class VersionDeriver:
             reports_timer.end_step("reports")
             return await inputs.reader.summarize_reports(heads, accumulator)
 
-        summary_task = start_task(summarize_reports())
+        async def read_parent_blobs() -> dict[str, bytes]:
+            blobs = (await inputs_task).blobs
+            digests = [digest for digest in _list_input_digests(job) if digest not in blobs]
+            return blobs | await self._replicator.read_blobs(job.job_id, job.latest, digests)
+
+        summary_task, blobs_task = start_task(summarize_reports()), start_task(read_parent_blobs())
         try:
             value_count = value_count or (await inputs_task).reader.value_count
             accumulator = await self.reducer.sum_shards(heads, value_count, reports)
             timer.end_step("sum")
-            summary, inputs = await summary_task, await inputs_task
+            summary, inputs, blobs = await summary_task, await inputs_task, await blobs_task
         finally:
-            summary_task.cancel()
-            inputs_task.cancel()
+            for task in (summary_task, blobs_task, inputs_task):
+                task.cancel()
         timer.end_step("summary")
         input_digests = [job.latest.manifest_digest, *(str(head.digest) for head in heads)]
         derive = partial(
             arithmetic.derive_version,
             job.latest,
-            inputs.blobs,
+            blobs,
             round_id=round_id,
             config=config,
             plan=inputs.plan,
@@ -263,9 +266,10 @@ class VersionDeriver:
         )
         if plugin_process and isinstance(config.optimizer, PluginConfig):
             publication = await plugin_process.run_function(config.optimizer, derive)
+        elif job.latest.model_size >= _MIN_PARALLEL_MODEL_SIZE:
+            publication = await self.steps.run_step(derive)
         else:
-            async with self._limit_steps(job):
-                publication = await asyncio.to_thread(derive)
+            publication = await asyncio.to_thread(derive)
         timer.end_step("optimizer")
         logger.info(
             "job %s: round %d derivation seconds: %s; during the sum: %s",
@@ -276,16 +280,6 @@ class VersionDeriver:
         )
         levels = inputs.reader.compute_levels(publication, summary, accumulator)
         return Derivation(publication, levels)
-
-    @contextlib.asynccontextmanager
-    async def _limit_steps(self, job: Job) -> AsyncIterator[None]:
-        with contextlib.ExitStack() as stack:
-            if job.latest.model_size >= _MIN_PARALLEL_MODEL_SIZE:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_MAX_STEP_WAIT_SECONDS):
-                        await self._step_slots.acquire()
-                        stack.callback(self._step_slots.release)
-            yield
 
     def _schedule_preload(self, job_id: str, before: Job | None, job: Job | None) -> None:
         previous, active = (item and item.active_round for item in (before, job))
@@ -319,8 +313,14 @@ class VersionDeriver:
             self._preloads[job_id] = round_id, start_task(self._load_inputs(job, round_id))
 
     async def _load_inputs(self, job: Job, round_id: int) -> _Inputs:
-        parent = job.latest
-        digests = [digest for digest in parent.digests if digest != parent.sum_digest]
+        parent, stored = job.latest, set[str]()
+        if parent.model_size >= _MIN_PARALLEL_MODEL_SIZE:
+            # These are read during the sum. Every job's would take gigabytes for the whole round.
+            stored = await self._replicator.list_local_blobs(job, parent.version)
+            stored.discard(parent.manifest_digest)
+        digests = [
+            d for d in _list_input_digests(job) if d == parent.model_digest or d not in stored
+        ]
         blobs, planned = await asyncio.gather(
             self._replicator.read_blobs(job.job_id, parent, digests),
             read_planned_round(self._view, job.job_id, round_id),
@@ -338,9 +338,13 @@ class VersionDeriver:
             else:
                 manifest = decode_manifest(blobs[parent.manifest_digest])
                 reader = PlainSumReader(job.config, plan, schema, manifest)
-            return _Inputs(blobs, plan, reader)
+            return _Inputs({d: blobs[d] for d in blobs.keys() - stored}, plan, reader)
 
         return await asyncio.to_thread(decode_inputs)
+
+
+def _list_input_digests(job: Job) -> list[str]:
+    return [digest for digest in job.latest.digests if digest != job.latest.sum_digest]
 
 
 def _get_key(job: Job, heads: Sequence[ShardHead]) -> tuple[int, list[str | None]]:

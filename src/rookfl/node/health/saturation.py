@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from collections.abc import Callable
 
 from rookfl.core.placement.traffic import BUSY_CPU_UTILIZATION
 from rookfl.storage.state.local_status import LocalStatus
@@ -12,11 +13,11 @@ from rookfl.system.host_counters import read_busy_seconds
 _INTERVAL_SECONDS = 8.0
 
 
-async def report_saturation(status: LocalStatus) -> None:
+async def report_saturation(status: LocalStatus, read_cpu_seconds: Callable[[], float]) -> None:
     """The event loop limits an aggregator, and the optimizer's threads limit a coordinator."""
 
     def read_seconds() -> tuple[float, float, float]:
-        return time.monotonic(), read_busy_seconds(), time.process_time()
+        return time.monotonic(), read_busy_seconds(), read_cpu_seconds()
 
     while True:
         before = read_seconds()
