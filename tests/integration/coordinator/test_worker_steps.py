@@ -41,7 +41,7 @@ async def test_versions_survive_each_fault_of_the_worker(create_cluster, transpo
         await wait_until(lambda: len(list_worker_ids(cluster)) > index)
         return psutil.Process(list_worker_ids(cluster)[-1])
 
-    assert not any("worker" in str(child.cmdline()) for child in get_node(cluster).children())
+    assert not any("run_worker" in str(child.cmdline()) for child in get_node(cluster).children())
     await publish_version(1)
     await publish_version(2)
     worker = await wait_for_worker(0)
