@@ -130,6 +130,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [disk-space](disk-space.md): Full disks and etcd's space
 - [coordinator-readiness](coordinator-readiness.md): When a coordinator is ready
 - [late-replies](late-replies.md): A late reply costs neither a connection nor a leadership
+- [worker-process](worker-process.md): The optimizer runs in a worker process
 - [backup-and-restore](backup-and-restore.md): Backup, restore, and the loss of a majority
 - [object-store](object-store.md): Backups and archives in an object store
 - [restore-numbering](restore-numbering.md): A restore continues at the Unix time
