@@ -22,7 +22,7 @@ from rookfl.client.http.transport import HttpTransport
 from rookfl.cluster.local import LOG_FILE
 from rookfl.core.config import JobConfig
 from rookfl.simulator.devices.participation import Target
-from rookfl.simulator.model import create_model
+from rookfl.simulator.model import PRESET_SIZES, create_model
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
@@ -73,7 +73,10 @@ async def run_jobs(cluster, job_count, cohort_size, version_count, time_scale):
         cohort_size=cohort_size, check_in_period_seconds=0, selection_window_seconds=1
     )
     scenario = Scenario(
-        available_count=5 * cohort_size, ramp_up_seconds=3, time_scale=time_scale, deltas="synthetic"
+        available_count=5 * cohort_size,
+        ramp_up_seconds=3,
+        time_scale=time_scale,
+        deltas="synthetic",
     )
     job_ids = [f"model-{index}" for index in range(job_count)]
 
@@ -118,7 +121,9 @@ def summarize_requests(cluster, started_at, ended_at, version_count):
                     row.update({"count": 1, "remote" if is_remote else "local": int(size) / 1e6})
     print(f"{'Per version':55} {'requests':>9} {'MB within':>10} {'MB across':>10}")
     for key, row in sorted(rows.items()):
-        count, local, remote = (row[field] / version_count for field in ("count", "local", "remote"))
+        count, local, remote = (
+            row[field] / version_count for field in ("count", "local", "remote")
+        )
         if local + remote >= 0.1:
             print(f"{key:55} {count:9.1f} {local:10.1f} {remote:10.1f}")
 
@@ -131,14 +136,21 @@ def run_experiment(
     version_count: int = 8,
     time_scale: float = 2.0,
     represented_cohort_size: int = 6000,
+    hidden_size: int = PRESET_SIZES["large"][1],
 ):
-    """A job has the aggregators and checkpoints of one with `represented_cohort_size`."""
+    """A job has the aggregators and checkpoints of one with `represented_cohort_size`.
+
+    A `hidden_size` of 896 gives 2 MB, with which a round waits for the network and not for cores.
+    """
+    PRESET_SIZES["large"] = PRESET_SIZES["large"][0], hidden_size
     enter_private_namespaces()
     cluster = RegionalCluster(output_directory, aggregator_count, 0)
     cluster._network.set_mtu(60_000)
     site_module = _SITE_MODULE.format(scale=represented_cohort_size / cohort_size)
     (output_directory / "sitecustomize.py").write_text(site_module)
-    search_path = os.pathsep.join([str(output_directory), *os.environ.get("PYTHONPATH", "").split()])
+    search_path = os.pathsep.join(
+        [str(output_directory), *os.environ.get("PYTHONPATH", "").split()]
+    )
     for name, prefix in cluster.command_prefixes.items():
         log_path = output_directory / name / "requests.txt"
         prefix += ["env", f"PYTHONPATH={search_path}", f"REQUEST_LOG={log_path}"]

@@ -10,11 +10,12 @@ import pytest
 from rookfl.aggregator import round_cache
 from rookfl.aggregator.round_cache import RoundCache
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
-from rookfl.coordinator.leader import derivation, reduction
+from rookfl.coordinator.leader import derivation
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.records.rounds import Phase
+from rookfl.node.peers import slices
 from rookfl.node.peers.downloads import StageVersion
 from rookfl.node.peers.tasks import CloseShard, StoredVersion, StoreVersion
 from rookfl.protocol.errors import RefusalError, UnavailableError
@@ -39,7 +40,7 @@ BATCH_SIZE = 25
 @pytest.fixture(autouse=True)
 def treat_model_as_large(monkeypatch):
     monkeypatch.setattr(derivation, "_MIN_PARALLEL_MODEL_SIZE", 0)
-    monkeypatch.setattr(reduction, "_SLICE_LENGTH", 3)
+    monkeypatch.setattr(slices, "MAX_SLICE_LENGTH", 3)
 
 
 def record_stored_versions(monkeypatch):

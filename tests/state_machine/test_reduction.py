@@ -2,7 +2,7 @@
 
 import pytest
 
-from rookfl.coordinator.leader import reduction
+from rookfl.node.peers import slices
 from rookfl.node.peers.tasks import GetCheckpoint, GetReports, GetSlice, PutCheckpoint, SumSlices
 from rookfl.protocol.errors import UnavailableError
 from tests.state_machine.devices import JOB_ID
@@ -22,7 +22,7 @@ BATCH_SIZE = 25
 
 @pytest.fixture(autouse=True)
 def use_short_slices(monkeypatch):
-    monkeypatch.setattr(reduction, "_SLICE_LENGTH", 3)
+    monkeypatch.setattr(slices, "MAX_SLICE_LENGTH", 3)
 
 
 async def truncate_reply(request, reply):

@@ -16,6 +16,7 @@ from rookfl.aggregator.shards.checkpoint_relay import CheckpointRelay
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.aggregator.shards.increments import IncrementReceiver
 from rookfl.aggregator.shards.manager import ShardManager
+from rookfl.aggregator.shards.partial_sums import PartialSumCollector
 from rookfl.aggregator.shards.reduction import SliceReducer
 from rookfl.aggregator.shards.sealed_replicas import SealedCheckpointReplicator
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
@@ -47,6 +48,7 @@ from rookfl.node.peers.selection import (
 from rookfl.node.peers.tasks import (
     CloseShard,
     GetCheckpoint,
+    GetPartialSum,
     GetReports,
     GetSlice,
     PutCheckpoint,
@@ -88,13 +90,14 @@ class Aggregator:
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays, self._relay)
         self._rounds = caches.rounds
         self._increments = IncrementReceiver(view, caches.rounds, self._checkpoints)
-        self._reducer = SliceReducer(view, transport, self._checkpoints)
         self._deriver = FileDeriver(view, transport, caches)
         self.models = ModelService(view, caches, artifacts, self._deriver)
         self._prefetcher = ModelPrefetcher(
             view, caches, self.models.differences, task_group, artifacts.bucket
         )
         self.shards = ShardManager(view, transport, caches, self._checkpoints, task_group)
+        self._partial_sums = PartialSumCollector(view, transport, self.shards, self._checkpoints)
+        self._reducer = SliceReducer(view, transport, self._checkpoints, self._partial_sums)
         replicator = SealedCheckpointReplicator(view, self._checkpoints, task_group)
         view.events.listeners.append(replicator.start_replications)
         self.counters = RequestCounters(view)
@@ -124,6 +127,8 @@ class Aggregator:
                 return await self.handle_peer_request(checkpoint)
             case CloseShard():
                 shard = self.shards.close_shard(request)
+                if shard.is_loaded:
+                    self._partial_sums.start_prefetch(request, shard.context.protocol.value_count)
                 self._arrivals.record_close(request.job_id, request.round_id)
                 self.updates.close_late_transfers()
                 return msgspec.msgpack.encode(await shard.describe_last_checkpoint())
@@ -138,7 +143,9 @@ class Aggregator:
             case GetReports():
                 return await self._reducer.encode_reports(request.digest)
             case GetSlice():
-                return self._reducer.get_slice(request)
+                return self._checkpoints.get_slice(request)
+            case GetPartialSum():
+                return await self._partial_sums.serve_partial_sum(request)
             case SumSlices():
                 return await self._reducer.sum_slices(request)
             case GetModelPart():

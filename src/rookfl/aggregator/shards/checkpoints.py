@@ -7,7 +7,11 @@ from functools import partial
 
 from rookfl.aggregator.array_pool import ArrayPool
 from rookfl.aggregator.shards.checkpoint_relay import CheckpointRelay
-from rookfl.core.aggregation.accumulator import get_max_checkpoint_size, pack_checkpoint
+from rookfl.core.aggregation.accumulator import (
+    get_max_checkpoint_size,
+    pack_checkpoint,
+    slice_checkpoint,
+)
 from rookfl.core.optimizers.threads import split_range
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node, get_domain_ranks
@@ -15,6 +19,7 @@ from rookfl.node.peers.fetching import HEDGE_SECONDS, fetch_content
 from rookfl.node.peers.tasks import (
     CheckpointKey,
     GetCheckpoint,
+    GetSlice,
     PutCheckpoint,
     PutCheckpointPart,
     PutIncrement,
@@ -77,9 +82,12 @@ class CheckpointStore:
         matches = (item.content for item in self._checkpoints.values() if item.digest == digest)
         return next(matches, b"")
 
-    def record_slice(self, digest: str, value_count: int) -> None:
-        self._served_counts[digest] += value_count
+    def get_slice(self, request: GetSlice) -> Buffer:
+        if not (content := self.get_checkpoint(request.digest)):
+            raise UnavailableError(f"{self._view.node.name} has no copy of {request.digest}")
+        self._served_counts[request.digest] += request.stop - request.start
         self._slice_served.notify()
+        return slice_checkpoint(content, request.start, request.stop)
 
     async def wait_for_slices(self, digest: str, value_count: int, timeout_seconds: float) -> None:
         with contextlib.suppress(TimeoutError):

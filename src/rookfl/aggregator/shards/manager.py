@@ -63,18 +63,20 @@ class ShardManager:
         owned = self._shards.get((ticket.job_id, ticket.round_id, ticket.shard_index))
         return owned[0] if owned else None
 
+    def get_owned_shard(self, key: ShardKey, epoch: int) -> Shard:
+        owned = self._shards.get(key)
+        if owned is None or epoch != owned[0].head.epoch:
+            name = self._view.node.name
+            raise UnavailableError(f"{name} does not own shard {key[2]} in epoch {epoch}")
+        return owned[0]
+
     def close_shard(self, request: CloseShard) -> Shard:
         """Start the drain, which this node would otherwise learn of from its next read."""
         key = request.job_id, request.round_id, request.index
-        owned = self._shards.get(key)
-        if owned is None or request.epoch != owned[0].head.epoch:
-            raise UnavailableError(
-                f"{self._view.node.name} does not own shard {request.index} "
-                f"in epoch {request.epoch}"
-            )
-        self._closed_epochs[key] = owned[0].head.epoch
-        owned[0].observe_phase(Phase.DRAINING)
-        return owned[0]
+        shard = self.get_owned_shard(key, request.epoch)
+        self._closed_epochs[key] = request.epoch
+        shard.observe_phase(Phase.DRAINING)
+        return shard
 
     async def hand_over_shards(self) -> None:
         """Return once this node can exit at no cost to a round.

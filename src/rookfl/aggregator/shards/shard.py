@@ -102,8 +102,12 @@ class Shard:
         self._increments: dict[str | None, memoryview | None] = {}
         # Of the uncommitted checkpoint that the coordinators are adding.
         self._described_digest: str | None = None
-        self._is_draining = False
+        self._drain_started = asyncio.Event()
         self._is_stopped = False
+
+    @property
+    def _is_draining(self) -> bool:
+        return self._drain_started.is_set()
 
     @property
     def is_accepting(self) -> bool:
@@ -199,7 +203,8 @@ class Shard:
 
     def observe_phase(self, phase: Phase) -> None:
         """Call with every snapshot, which may also show that a replica has died."""
-        self._is_draining |= phase is Phase.DRAINING
+        if phase is Phase.DRAINING:
+            self._drain_started.set()
         self._work_added.set()
 
     async def describe_last_checkpoint(self) -> ClosedShard:
@@ -217,6 +222,13 @@ class Shard:
                 self._start_replication(head, content)
             head = structs.replace(head, holders=[self._view.node.instance])
         return ClosedShard(head, self._value_count)
+
+    async def wait_for_last_head(self) -> ShardHead:
+        """Return the head of `describe_last_checkpoint`, for a peer that saw the close first."""
+        await wait_for_event(self._drain_started, self._view.timeout_seconds / 2)
+        if not self._is_draining:
+            raise UnavailableError(f"shard {self.head.index} is not closed")
+        return (await self.describe_last_checkpoint()).head
 
     def stop(self) -> None:
         """The tracebacks of cut uploads can refer to this shard until a full garbage collection."""

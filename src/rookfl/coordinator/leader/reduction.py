@@ -6,15 +6,14 @@ shard. If that fails or is slow, the leader fetches the checkpoints. Both ways g
 
 import asyncio
 import logging
-import math
 from collections.abc import Sequence
 from functools import partial
 
 from rookfl.core.aggregation.accumulator import Accumulator, is_checksum_valid
 from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.nodes import Node
-from rookfl.core.rounds.transitions import interleave_domains
 from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
+from rookfl.node.peers.slices import MAX_SLICE_LENGTH, SliceAssignment, assign_slices, is_sum_sliced
 from rookfl.node.peers.tasks import GetCheckpoint, GetReports, SumSlices, add_slice_reply
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
@@ -26,8 +25,6 @@ logger = logging.getLogger(__name__)
 
 # More bytes at once fill the leader's link, and it is deposed for missing its heartbeats.
 _MAX_CONCURRENT_FETCH_BYTES = 48 * 2**20
-# In values, which have 8 bytes each.
-_SLICE_LENGTH = 2**17
 _DIGEST_LENGTH = 64
 # In multiples of node_timeout_seconds: the most that counts of the time between two failed fetches.
 _MAX_FAILURE_GAP_FACTOR = 10
@@ -70,7 +67,7 @@ class ShardReducer:
         """`reports` gets an accumulator as soon as all but its `total` is complete."""
         reports = reports or asyncio.Future()
         methods = [partial(self._fetch_slices, heads, parameter_count, reports)]
-        if len(heads) == 1 or parameter_count <= _SLICE_LENGTH:
+        if not is_sum_sliced(len(heads), parameter_count):
             methods.clear()
         # The whole checkpoints are too many bytes for a follower, whose result is optional.
         assignment = self._view.snapshot.get_job_assignment(heads[0].job_id)
@@ -93,9 +90,9 @@ class ShardReducer:
     ) -> Accumulator:
         snapshot, accumulator = self._view.snapshot, Accumulator(parameter_count)
         holders = {str(head.digest): snapshot.get_holders(head) for head in heads}
-        ready_nodes = snapshot.get_active_aggregators(heads[0].job_id)
-        reducers = [ready_nodes[instance] for instance in interleave_domains(ready_nodes)]
-        fetch_slots = _create_fetch_slots(8 * _SLICE_LENGTH)
+        ready_nodes = snapshot.get_active_aggregators(job_id := heads[0].job_id)
+        slices = assign_slices(snapshot, job_id, parameter_count)
+        fetch_slots = _create_fetch_slots(8 * MAX_SLICE_LENGTH)
 
         def choose_holder(nodes: Sequence[Node], reducer: Node) -> Node:
             return min(
@@ -108,16 +105,15 @@ class ShardReducer:
                 ),
             )
 
-        async def fetch_slice(start: int) -> None:
-            reducer = reducers[start // length % len(reducers)]
+        async def fetch_slice(assignment: SliceAssignment) -> None:
+            reducer, start, stop = assignment
             sources = {
                 key: choose_holder(nodes, reducer).instance for key, nodes in holders.items()
             }
-            target = accumulator.total[start : start + length]
-            request = SumSlices(sources, start, start + target.size)
+            request = SumSlices(sources, start, stop, job_id)
             async with fetch_slots:
                 content = await self._transport.call(reducer.peer_url, request)
-            add_slice_reply(target, content)
+            add_slice_reply(accumulator.total[start:stop], content)
 
         async def fetch_reports(digest: str) -> None:
             holder = holders[digest][0]
@@ -132,13 +128,9 @@ class ShardReducer:
             if not reports.done():
                 reports.set_result(accumulator)
 
-        if not (reducers and all(holders.values())):
+        if not (slices and all(holders.values())):
             raise UnavailableError("no aggregator is ready, or a checkpoint has no holder")
-        # Every reducer gets equally many slices.
-        count = len(reducers) * math.ceil(parameter_count / (len(reducers) * _SLICE_LENGTH))
-        length = math.ceil(parameter_count / count)
-        starts = range(0, parameter_count, length)
-        fetches = [partial(fetch_all_reports), *(partial(fetch_slice, start) for start in starts)]
+        fetches = [partial(fetch_all_reports), *(partial(fetch_slice, item) for item in slices)]
         await call_all(lambda fetch: fetch(), fetches)
         # A slice has no committed digest, but the reports have, and they determine the checksum.
         entries = accumulator.entries.values()

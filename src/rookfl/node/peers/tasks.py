@@ -1,5 +1,7 @@
 """Requests that replicate, close and add shards, and derive their version."""
 
+from typing import NamedTuple
+
 from msgspec import Struct
 
 from rookfl.core.aggregation import packing
@@ -79,6 +81,37 @@ class SumSlices(TransferRequest, frozen=True):
     holders: dict[str, str]
     start: int
     stop: int
+    # Selects the reducer's prefetched sums. A coordinator of format 6 sends none.
+    job_id: str = ""
+
+
+class ShardOwner(NamedTuple):
+    shard_index: int
+    epoch: int
+    instance: str
+
+
+class GetPartialSum(TransferRequest, frozen=True):
+    """To the first of `owners`. The reply is a `PartialSum` of their last checkpoints.
+
+    It closes no shard, and waits for their close.
+    """
+
+    job_id: str
+    round_id: int
+    owners: list[ShardOwner]
+    # The instance that needs the sum. The checkpoints that it holds are omitted.
+    reducer: str
+    start: int
+    stop: int
+
+
+class PartialSum(Struct, frozen=True):
+    # Of the checkpoints that `content` adds.
+    digests: list[str]
+    # These two are the arguments of `add_slice_reply`.
+    content: memoryview
+    start: int = 0
 
 
 class PutCheckpoint(ContentRequest, frozen=True):
