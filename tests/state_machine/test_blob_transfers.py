@@ -8,9 +8,11 @@ import pytest
 from rookfl.coordinator.replication import replicator
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.versions.publication import Publication
+from rookfl.node.peers.downloads import GetBlob
 from rookfl.node.peers.lifecycle import PutBlob
 from rookfl.protocol.errors import UnavailableError
 from rookfl.tensors import compute_digest
+from tests.state_machine import environment as environment_module
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, Connection
 from tests.state_machine.scenarios import get_leader_host, run_scenario
@@ -133,5 +135,32 @@ def test_artifact_needs_only_a_majority_of_the_running_coordinators(fault):
         follower.disk.is_full = True
         with pytest.raises(UnavailableError, match=f"no majority.*{follower.name}"):
             await store_content(b"third")
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("shares_domain", [False, True])
+def test_blob_is_fetched_from_the_leader_only_within_its_failure_domain(monkeypatch, shares_domain):
+    call, peer_urls = Connection.call, []
+
+    async def record_fetch(connection, peer_url, request):
+        if isinstance(request, GetBlob) and connection._name.startswith("coordinator"):
+            peer_urls.append(peer_url)
+        return await call(connection, peer_url, request)
+
+    async def check_cluster(environment):
+        snapshot = get_leader_host(environment).view.snapshot
+        leader, follower, other = snapshot.rank_coordinators(JOB_ID)
+        host = environment.hosts[other.name]
+        if shares_domain:
+            monkeypatch.setitem(environment_module.FAILURE_DOMAINS, other.name, leader.name)
+            host.process.kill()
+            environment.start_host(host)
+            await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
+        monkeypatch.setattr(Connection, "call", record_fetch)
+        job = snapshot.jobs[JOB_ID]
+        await host.service.replicator.fetch_blob(job.create_blob_id(0, job.latest.model_digest))
+
+        assert peer_urls == [leader.name if shares_domain else follower.name]
 
     run_scenario(check_cluster)

@@ -14,6 +14,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.nodes import Node
 from rookfl.core.versions.forecast import estimate_version_sizes
 from rookfl.core.versions.publication import Publication
 from rookfl.node.peers.downloads import UNREADABLE_REPLY, GetBlob
@@ -163,12 +164,26 @@ class BlobReplicator:
         return (await self.read_blobs(job_id, record, [record.model_digest]))[record.model_digest]
 
     async def fetch_blob(self, blob_id: BlobId) -> bytes:
-        others = self._view.snapshot.rank_coordinators(blob_id.job_id)
-        others = [node for node in others if node != self._view.node]
+        others = self._rank_sources(blob_id.job_id)
         job = self._view.snapshot.jobs.get(blob_id.job_id)
         # A sum or an optimizer's state has about twice the size of the model.
         size = 2 * job.latest.model_size if job else 0
         return await fetch_content(self._transport, others, GetBlob(blob_id), size)
+
+    def _rank_sources(self, job_id: str) -> list[Node]:
+        """Prefer this failure domain, then the job's derivers. Of those the leader is busiest."""
+        snapshot, own_node = self._view.snapshot, self._view.node
+        ready_nodes, derivers = snapshot.get_ready_nodes(), snapshot.list_derivers(job_id)
+        return sorted(
+            (node for node in snapshot.rank_coordinators(job_id) if node != own_node),
+            key=lambda node: (
+                node.instance not in ready_nodes,
+                snapshot.get_impairment(node) is not None,
+                node.failure_domain != own_node.failure_domain,
+                node not in derivers,
+                snapshot.get_job_assignment(job_id).is_led_by(node),
+            ),
+        )
 
     async def is_blob_lost(self, blob_id: BlobId) -> bool:
         """Return whether every coordinator confirms that it has no intact copy."""
