@@ -153,6 +153,7 @@ def run_experiment(
     )
     for name, prefix in cluster.command_prefixes.items():
         log_path = output_directory / name / "requests.txt"
+        log_path.touch()
         prefix += ["env", f"PYTHONPATH={search_path}", f"REQUEST_LOG={log_path}"]
     with cluster:
         period = asyncio.run(run_jobs(cluster, job_count, cohort_size, version_count, time_scale))

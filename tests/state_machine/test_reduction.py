@@ -3,7 +3,14 @@
 import pytest
 
 from rookfl.node.peers import slices
-from rookfl.node.peers.tasks import GetCheckpoint, GetReports, GetSlice, PutCheckpoint, SumSlices
+from rookfl.node.peers.tasks import (
+    GetCheckpoint,
+    GetPartialSum,
+    GetReports,
+    GetSlice,
+    PutCheckpoint,
+    SumSlices,
+)
 from rookfl.protocol.errors import UnavailableError
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.reduction_faults import (
@@ -31,7 +38,7 @@ async def truncate_reply(request, reply):
 
 def test_leader_fetches_no_checkpoint_without_a_fault(monkeypatch):
     request_types = publish_versions(monkeypatch, keep_reply)
-    assert GetSlice in request_types
+    assert SumSlices in request_types
     assert GetCheckpoint not in request_types
 
 
@@ -39,6 +46,8 @@ def test_leader_fetches_no_checkpoint_without_a_fault(monkeypatch):
 @pytest.mark.parametrize("request_type", [GetSlice, SumSlices, GetReports])
 def test_leader_fetches_the_checkpoints_after_a_fault(monkeypatch, request_type, fault):
     async def change_reply(request, reply):
+        if request_type is GetSlice and isinstance(request, GetPartialSum):
+            await refuse_request(request, reply)
         return await fault(request, reply) if isinstance(request, request_type) else reply
 
     assert {request_type, GetCheckpoint} <= publish_versions(monkeypatch, change_reply)

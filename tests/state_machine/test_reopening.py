@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from msgspec import structs
 
+from rookfl.aggregator.shards import shard
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import budget_monitor, derivation, training_task
 from rookfl.core.records.manifest import decode_manifest
@@ -13,6 +14,7 @@ from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import commit_schedule, transitions
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.weighting.weight_limit import sum_correction_weights
+from rookfl.node.peers import slices
 from rookfl.node.peers.tasks import CloseShard
 from rookfl.protocol.device import Receipt
 from rookfl.protocol.errors import UnavailableError
@@ -47,6 +49,9 @@ def delay_checkpoints(request, monkeypatch):
     monkeypatch.setattr(commit_schedule, "_MAX_PAUSE_SECONDS", 10)
     monkeypatch.setattr(commit_schedule, "_PAUSE_FRACTION", 1)
     monkeypatch.setattr(derivation, "_MIN_PARALLEL_MODEL_SIZE", request.param)
+    if request.param == 0:
+        monkeypatch.setattr(slices, "MAX_SLICE_LENGTH", 3)
+        monkeypatch.setattr(shard, "_MIN_DEFERRED_SIZE", 0)
 
 
 class ProbingFleet(Fleet):

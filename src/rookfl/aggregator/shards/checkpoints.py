@@ -89,11 +89,13 @@ class CheckpointStore:
         self._slice_served.notify()
         return slice_checkpoint(content, request.start, request.stop)
 
-    async def wait_for_slices(self, digest: str, value_count: int, timeout_seconds: float) -> None:
+    async def wait_for_slices(self, digest: str, value_count: int, timeout_seconds: float) -> bool:
+        """Return whether reducers have fetched `value_count` values of the checkpoint."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 while self._served_counts[digest] < value_count:
                     await self._slice_served.wait()
+        return self._served_counts[digest] >= value_count
 
     async def fetch_checkpoint(self, head: ShardHead, digest: str) -> Buffer:
         holders = self._view.snapshot.get_holders(head)

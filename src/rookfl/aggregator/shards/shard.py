@@ -23,7 +23,7 @@ from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierCause, OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
 from rookfl.core.rounds.blocking import get_retry_seconds
-from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
+from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay, get_replica_delay
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.node.peers.tasks import ClosedShard, PutCheckpoint
@@ -443,12 +443,7 @@ class Shard:
 
         async def replicate_in_turn() -> list[str]:
             if self._is_draining and len(content) > _MIN_DEFERRED_SIZE:
-                seconds = max(self._commit_seconds / 3, _MIN_DEFERRAL_SECONDS)
-                await asyncio.sleep(min(seconds, _MAX_DEFERRAL_SECONDS))
-                if self._described_digest == head.digest:
-                    await self._checkpoints.wait_for_slices(
-                        checkpoint.digest, self._value_count, _SLICE_TIMEOUT_SECONDS
-                    )
+                await self._defer_last_replica(checkpoint.digest)
             return await self._retry_operation(replicate)
 
         if head.digest not in self._replications:
@@ -456,6 +451,21 @@ class Shard:
             self._replicated_size += replica_count * len(increment or content)
             self._replications[head.digest] = start_task(replicate_in_turn())
         return self._replications[head.digest]
+
+    async def _defer_last_replica(self, digest: str) -> None:
+        """The end of the round cancels this wait, and with it the replication."""
+        view, started_at = self._view, self._loop.time()
+        job = view.snapshot.get_job(self.head.job_id)
+        seconds = max(self._commit_seconds / 3, _MIN_DEFERRAL_SECONDS)
+        await asyncio.sleep(min(seconds, _MAX_DEFERRAL_SECONDS))
+        is_summed = self._described_digest == digest and await self._checkpoints.wait_for_slices(
+            digest, self._value_count, _SLICE_TIMEOUT_SECONDS
+        )
+        # The key holders unmask only a sealed round.
+        if is_summed and self._uncommitted and not self.context.plan.secure:
+            end_time = started_at + get_replica_delay(job, view.timeout_seconds)
+            while self._loop.time() < end_time and not self._lacks_replica():
+                await wait_for_event(view.events.changed, end_time - self._loop.time())
 
     async def _retry_operation(self, operation: Callable[[], Awaitable[Result]]) -> Result:
         while True:

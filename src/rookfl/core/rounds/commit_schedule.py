@@ -2,6 +2,9 @@
 
 from msgspec import Struct
 
+from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.jobs import Job
+
 # A checkpoint is twice the size of a float32 update. It is sent at this average rate, or sooner
 # once a full batch waits or uploads have paused (journal/checkpoints.md).
 _CHECKPOINT_BYTES_PER_SECOND = 8 * 2**20
@@ -28,6 +31,10 @@ _MAX_PLANNED_INTERVAL_SECONDS = 1.5
 # A checkpoint lists every update, so a small model's frequent commits would have a quadratic cost.
 _SPACING_SECONDS_PER_UPDATE = 0.0005
 _MAX_SPACING_SECONDS = 0.25
+# From the close, and at most node_timeout_seconds, which is half of the wait for a seal.
+_MAX_REPLICA_DELAY_SECONDS = 2.0
+# A publication is expected within that delay if the previous one took at most this part of it.
+_TIMELY_PUBLICATION_FRACTION = 0.8
 
 
 class CommitState(Struct, frozen=True, kw_only=True):
@@ -87,6 +94,21 @@ def get_commit_delay(state: CommitState, now: float) -> float | None:
         due_at = min(due_at, state.last_transfer_at + pause_seconds)
     spacing = min(_SPACING_SECONDS_PER_UPDATE * state.committed_update_count, _MAX_SPACING_SECONDS)
     return max(due_at, state.last_commit_at + spacing) - now
+
+
+def get_replica_delay(job: Job, timeout_seconds: float) -> float:
+    """Return the seconds from a plain round's close until its last checkpoints are replicated.
+
+    Their traffic would delay the sum, and the publication makes them obsolete. If that is likely
+    to be late, they wait only for the sum, to precede the seal (journal/round-bytes.md).
+    """
+    delay_seconds = min(timeout_seconds, _MAX_REPLICA_DELAY_SECONDS)
+    previous = next((r for r in reversed(job.ended_rounds) if r.evaluation_id is None), None)
+    if previous and previous.phase is Phase.PUBLISHED and previous.closed_at is not None:
+        publication_seconds = previous.phase_started_at - previous.closed_at
+        if publication_seconds <= _TIMELY_PUBLICATION_FRACTION * delay_seconds:
+            return delay_seconds
+    return delay_seconds / 2
 
 
 def _defer_past_close(state: CommitState, due_at: float) -> float:
