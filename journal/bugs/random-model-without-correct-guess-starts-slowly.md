@@ -27,5 +27,6 @@ That needs no new guess, but gained only one or two rounds. The first correct gu
 A setting with which the operator states that version 0 is random would need no guess, but is a new feature.
 
 On a real cluster, ten runs had 5.50 to 5.76 at version 15. The LiteRT example now trains 25 versions instead of 15, and its test's limit is 5.8 instead of 6.
+The Keras example started slowly in one of four runs, and trains 22 versions, with a limit that is 0.3 lower. The PyTorch example had a correct guess in all of six runs.
 
 **Test:** `tests/unit/core/optimizers/test_random_start.py`, as an expected failure.

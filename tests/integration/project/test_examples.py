@@ -89,7 +89,7 @@ def train_example(run_command, run_rookfl):
 def test_keras_model_beats_word_frequencies(tmp_path, run_command, train_example):
     copy_example("keras", tmp_path)
     run_command(sys.executable, "next_word.py", "create", "keras.safetensors")
-    assert train_example("keras", "next_word", "evaluate")["loss"] < SYNTHETIC_UNIGRAM_LOSS - 0.5
+    assert train_example("keras", "next_word", "evaluate")["loss"] < SYNTHETIC_UNIGRAM_LOSS - 0.8
 
 
 def test_lora_adapters_improve_distilgpt2_and_load_back(tmp_path, run_command, train_example):
