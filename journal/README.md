@@ -113,6 +113,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [interfaces](interfaces.md): Three interfaces for scale: the check-in decision, a job's assignment, and artifacts
 - [etcd-membership](etcd-membership.md): Bringing back an etcd member with an empty or old disk
 - [etcd-member-proofs](etcd-member-proofs.md): What an etcd member must prove
+- [etcd-exit-marker](etcd-exit-marker.md): A disk proves that its state is from after etcd's exit
 - [coordinator-changes](coordinator-changes.md): Adding, moving and removing coordinators
 - [bounded-state](bounded-state.md): Bounded state
 - [control-plane](control-plane.md): A watch, concurrent commits, and a leader per job

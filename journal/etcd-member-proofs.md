@@ -84,4 +84,4 @@ After each counter is on the disk, and before it is reported, it is written to a
 | The counter | The last disk identity. A crash between the two writes would look like a reversal. |
 | `/dev/shm` | `/run` needs a directory from the service manager, and containers often forbid the kernel's keyring. |
 
-[A reversal within one counter interval](bugs/volume-reverted-within-one-counter-interval.md) stays open.
+A reversal within one counter interval needs [a further proof](etcd-exit-marker.md).

@@ -11,7 +11,7 @@ A copy with new times passed that test.
 **Fix.** A disk without an identity [waits like any copy](../etcd-member-proofs.md).
 
 **Remainder.** A volume that is reverted below the file system keeps its identity. Release 0.6.0 called that a limit, and replaced its expected failure by a test that accepted the loss.
-It is [fixed](reverted-volume-stops-cluster.md) by the outside state that the argument below asks for, except for [a reversal of under 0.5 s](volume-reverted-within-one-counter-interval.md).
+It is [fixed](reverted-volume-stops-cluster.md) by the outside state that the argument below asks for, and so is [a reversal of under 0.5 s](volume-reverted-within-one-counter-interval.md).
 
 **Why the disks alone cannot show a reversal.** Take members A, B and C, with C down from time t. In the first history, A and B crash at t. In the second, A and B publish a version, crash,
 and B's volume returns to its state at t. Then B and C start. They have equal disks in both histories, and get no message from A, so they decide the

@@ -9,7 +9,7 @@ An independent tester (a model) reverted one coordinator's ext4 volume without a
 The reverted member rejoined and [took its removed ID](rejoin-takes-removed-member-id.md), and the returned one's log had diverged.
 
 **Fix.** [The host's memory keeps a copy of the counter](../etcd-member-proofs.md#the-hosts-memory-witnesses-its-volume). A disk that is behind it, or a host without it, waits for
-the witnesses that a rebooted host needs. No second history begins. [A reversal of under 0.5 s](volume-reverted-within-one-counter-interval.md) stays open.
+the witnesses that a rebooted host needs. No second history begins. [A reversal of under 0.5 s](volume-reverted-within-one-counter-interval.md) was fixed later.
 
 **Cost.** A coordinator in a new container or pod waits like a rebooted one: for both others of three. A restart under systemd, or of a container within its pod, does not. One file of 8 bytes in `/dev/shm`.
 

@@ -11,6 +11,7 @@ from msgspec import Struct, field
 T = TypeVar("T")
 
 _CLUSTER_ID_KEY = b64encode(b"etcd-supervisor/cluster-id").decode()
+_ABSENT_KEY = b64encode(b"etcd-supervisor/absent").decode()
 
 
 class MembershipError(Exception):
@@ -86,6 +87,10 @@ class EtcdAdmin:
             request = {"compare": [{**key, "target": "VERSION", "version": 0}], "success": [put]}
             await self._call_gateway("kv/txn", request, object)
         return items[0].value.decode(errors="replace")
+
+    async def commit_empty_entry(self) -> None:
+        """Afterwards a quorum has every earlier entry, which a linearizable read does not show."""
+        await self._call_gateway("kv/deleterange", {"key": _ABSENT_KEY}, object)
 
     async def list_members(self) -> list[Member]:
         """The reply comes from one member's local state, and can be out of date."""

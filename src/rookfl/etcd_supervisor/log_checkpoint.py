@@ -12,7 +12,7 @@ from typing import BinaryIO
 from msgspec import Struct
 
 # A frame is a little-endian header, whose low 7 bytes are the record's size, and the padded record.
-_HEADER_SIZE = 8
+HEADER_SIZE = 8
 
 
 class LogCheckpoint(Struct, frozen=True):
@@ -37,11 +37,11 @@ def advance_checkpoint(directory: Path, previous: LogCheckpoint | None) -> LogCh
     start = previous if previous and previous.segment_name == name else LogCheckpoint(name)
     with (directory / name).open("rb", buffering=0) as file:
         last_offset, offset = start.last_frame_offset, start.offset
-        if offset and last_offset + _read_frame_size(file, last_offset) != offset:
+        if offset and last_offset + read_frame_size(file, last_offset) != offset:
             raise LostLogError(f"{directory / name} has lost its record at offset {last_offset}")
         # Only the header of the next frame shows that etcd has written a frame completely.
-        size = _read_frame_size(file, offset)
-        while size and (next_size := _read_frame_size(file, offset + size)):
+        size = read_frame_size(file, offset)
+        while size and (next_size := read_frame_size(file, offset + size)):
             last_offset, offset, size = offset, offset + size, next_size
         content = os.pread(file.fileno(), offset - start.offset, start.offset)
         # A power loss must not leave a checkpoint that is ahead of the log.
@@ -62,7 +62,7 @@ def _find_last_segment(directory: Path) -> str:
     return max((path.name for path in directory.glob("*.wal")), default="")
 
 
-def _read_frame_size(file: BinaryIO, offset: int) -> int:
+def read_frame_size(file: BinaryIO, offset: int) -> int:
     """Return 0 at the end of the log."""
-    record_size = int.from_bytes(os.pread(file.fileno(), _HEADER_SIZE - 1, offset), "little")
-    return record_size and _HEADER_SIZE + record_size + -record_size % _HEADER_SIZE
+    record_size = int.from_bytes(os.pread(file.fileno(), HEADER_SIZE - 1, offset), "little")
+    return record_size and HEADER_SIZE + record_size + -record_size % HEADER_SIZE

@@ -21,6 +21,7 @@ from rookfl.etcd_supervisor.binary import read_etcd_version, resolve_member_bina
 from rookfl.etcd_supervisor.damage import DamageDetector
 from rookfl.etcd_supervisor.defragmentation import EtcdSpace
 from rookfl.etcd_supervisor.divergence import wait_for_divergence
+from rookfl.etcd_supervisor.exit_marker import MarkerLock, lock_marker
 from rookfl.etcd_supervisor.member_state import TWO_COORDINATORS_ADVICE, MemberDirectory
 from rookfl.etcd_supervisor.process import EtcdOutput, create_etcd_arguments, run_etcd
 from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness
@@ -102,12 +103,17 @@ class EtcdMember:
         while True:
             start_time = time.monotonic()
             try:
-                await self._run_member(await self._prepare_start())
+                arguments = await self._prepare_start()
+                # A snapshot without the lock then precedes the counter of this start.
+                async with lock_marker(self._directory.exit_marker_file) as lock:
+                    await self._record_start()
+                    await self._run_member(arguments, lock)
             except MembershipError as error:
                 self._log_retry(f"etcd member is not started: {error}")
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
                 continue
             except OSError as error:
+                self._witness.has_etcd_failed = True
                 self.wait_reason = f"etcd member is not started: {error}"
                 _logger.error("%s", self.wait_reason)
             if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
@@ -123,6 +129,7 @@ class EtcdMember:
         peers = await self._consult_majority()
         initial_members, is_bootstrap = self._member.members, False
         is_log_intact = await witness.check_log()
+        await witness.check_exit_marker()
         has_data = self._directory.has_etcd_data()
         if witness.is_disk_behind:
             initial_members = await self._rejoin_cluster(peers, "the disk is empty or old")
@@ -150,12 +157,8 @@ class EtcdMember:
                 self._log_retry(str(error))
         if self._directory.has_etcd_data() and not await witness.is_disk_unchanged():
             self._check_witness_count(peers)
-        # Any copy of the disk from before this start must be recognized as old afterwards.
-        await witness.advance_counter()
-        await self._consult_majority(is_durable=True)
-        await witness.record_disk_identity()
-        if not await witness.check_log() or witness.is_disk_behind:
-            raise MembershipError("a late check showed that the disk is old")
+            await self._check_start_order(peers)
+        witness.suspect_log_position = None
         return create_etcd_arguments(
             self._config,
             self._member,
@@ -164,6 +167,15 @@ class EtcdMember:
             is_bootstrap=is_bootstrap,
             etcd_version=etcd_version,
         )
+
+    async def _record_start(self) -> None:
+        """Any copy of the disk from before this start must be recognized as old afterwards."""
+        witness = self._witness
+        await witness.advance_counter()
+        await self._consult_majority(is_durable=True)
+        await witness.record_disk_identity()
+        if not await witness.check_log() or witness.is_disk_behind:
+            raise MembershipError("a late check showed that the disk is old")
 
     async def _find_defect(self, peers: dict[str, str], version: tuple[int, int] | None) -> str:
         """Return why a member with a current disk must be replaced, or "" if it need not."""
@@ -208,6 +220,18 @@ class EtcdMember:
                 "start one of them, with an empty data directory if its disk is lost"
             )
 
+    async def _check_start_order(self, peers: dict[str, str]) -> None:
+        """No counter covers the last writes, so the majority with the best logs elects first."""
+        names = self._witness.list_preferred_voters(peers)
+        if len(names) > len(self._config.coordinators) // 2:
+            try:
+                await self._create_admin([peers[name] for name in names]).commit_empty_entry()
+            except MembershipError as error:
+                raise MembershipError(
+                    "the host has lost power, or the disk was copied while etcd ran, so "
+                    f"{names} must elect a leader first: {error}"
+                ) from error
+
     async def _rejoin_cluster(self, peers: dict[str, str], reason: str) -> dict[str, str]:
         """Replace this member by a learner with no data. Return the members' peer URLs."""
         admin = self._create_admin(list(peers.values()))
@@ -228,12 +252,13 @@ class EtcdMember:
         _logger.warning("etcd member rejoins as a learner because %s", reason)
         return {self._get_member_name(member): member.peer_urls[0] for member in members}
 
-    async def _run_member(self, arguments: list[str]) -> None:
+    async def _run_member(self, arguments: list[str], lock: MarkerLock) -> None:
         witness, output, start_time = self._witness, EtcdOutput(), time.monotonic()
         witness.is_counting, self._is_resigning, self._rejoin_reason = True, False, ""
         try:
             async with asyncio.TaskGroup() as group:
-                process = group.create_task(run_etcd(self._binary, arguments, output))
+                run = run_etcd(self._binary, arguments, output, (lock.descriptor,))
+                process = group.create_task(run)
                 steps = (
                     self._promote_member(output),
                     self._announce_peer_url(),
@@ -248,6 +273,7 @@ class EtcdMember:
                     or self._is_resigning
                     or self._rejoin_reason
                     or not witness.is_writable
+                    or lock.holder.returncode is not None
                 ):
                     await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
                 for task in tasks:
@@ -259,6 +285,7 @@ class EtcdMember:
         elif process.cancelled():
             self._damage.reset_exits()
         else:
+            witness.has_etcd_failed |= process.result() >= 0
             self.wait_reason = f"etcd has exited with code {process.result()}"
             if output.resource_error:
                 self.wait_reason += f": {output.resource_error}"
@@ -292,6 +319,7 @@ class EtcdMember:
                     proposed_id = self._witness.propose_cluster_id()
                     cluster_id = await local_admin.establish_cluster_id(proposed_id)
                     await self._witness.record_cluster_id(cluster_id)
+                await self._witness.record_voter()
                 break
             except (MembershipError, OSError) as error:
                 self._log_retry(f"etcd member is not a voter yet: {error}")

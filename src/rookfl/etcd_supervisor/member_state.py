@@ -42,6 +42,8 @@ class MemberState(Struct, frozen=True):
     disk_identity: str | None = None
     # False if release 0.6.0 or an earlier one, which keep no `HostCounter`, ran etcd last.
     has_host_counter: bool = False
+    # True once etcd has voted on this data. A learner cannot help to form a quorum.
+    is_voter: bool = False
 
 
 class MemberDirectory:
@@ -50,6 +52,7 @@ class MemberDirectory:
         self._state_file = self._directory / "state.json"
         self.etcd_data_directory = self._directory / "data"
         self.log_directory = self.etcd_data_directory / "member" / "wal"
+        self.exit_marker_file = self._directory / "exit-marker"
         self._name = config.name
         self._marker_files = [self._directory / f"marker-{index}" for index in range(2)]
 

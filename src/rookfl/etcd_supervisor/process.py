@@ -135,7 +135,12 @@ def create_environment(arguments: list[str]) -> dict[str, str]:
     return environment
 
 
-async def run_etcd(binary: Path, arguments: list[str], output: EtcdOutput | None = None) -> int:
+async def run_etcd(
+    binary: Path,
+    arguments: list[str],
+    output: EtcdOutput | None = None,
+    inherited_descriptors: tuple[int, ...] = (),
+) -> int:
     """Run etcd, log its warnings, and return its exit code. Cancellation stops it."""
     process = await asyncio.create_subprocess_exec(
         *bind_to_parent([str(binary), *arguments]),
@@ -144,6 +149,7 @@ async def run_etcd(binary: Path, arguments: list[str], output: EtcdOutput | None
         stderr=asyncio.subprocess.STDOUT,
         env=create_environment(arguments),
         limit=_MAX_LINE_BYTES,
+        pass_fds=inherited_descriptors,
     )
     assert process.stdout is not None
     try:

@@ -8,7 +8,7 @@ acknowledged log entries. Counters are comparable only within one cluster.
 import asyncio
 import logging
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, TypeVar
 
@@ -18,8 +18,10 @@ from aiohttp import web
 from msgspec import Meta, Struct, structs
 
 from rookfl.auth.key_rings import KeyRing
+from rookfl.etcd_supervisor.exit_marker import is_marker_locked
 from rookfl.etcd_supervisor.host_counter import HostCounter
 from rookfl.etcd_supervisor.log_checkpoint import LostLogError, advance_checkpoint, is_log_intact
+from rookfl.etcd_supervisor.log_position import read_log_position
 from rookfl.etcd_supervisor.member_state import MemberDirectory
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.peers.transport import send_peer_request
@@ -32,6 +34,8 @@ WITNESS_PATH = "/peer/etcd/witness"
 _INTERVAL_SECONDS = 0.5
 # Starts an ID that a founder has proposed. Every disk of that cluster has had an identity.
 _NEW_CLUSTER_PREFIX = "new-"
+# It exceeds the term and index of every log.
+_COMPLETE_LOG_PRIORITY = 2**62, 0
 
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +49,8 @@ class WitnessMessage(Struct, frozen=True):
     coordinators: dict[str, str]
     name: str
     cluster_id: str | None
+    # The sender's rank in `list_preferred_voters`. None if it cannot vote, or runs release 0.6.0.
+    start_priority: tuple[int, int] | None = None
 
 
 class Witness:
@@ -69,6 +75,11 @@ class Witness:
         # In the default executor, the counter would wait behind the writes of large blobs.
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="witness")
         self._is_founder = False
+        self._is_log_intact = True
+        # The last term and index of a log that may have lost entries since the last counter.
+        self.suspect_log_position: tuple[int, int] | None = None
+        # True from a failure of etcd, other than by a signal, until it votes again.
+        self.has_etcd_failed = False
         self.is_counting = False
         # False while the state cannot be stored. etcd must stop: no counter would cover its writes.
         self.is_writable = True
@@ -128,10 +139,36 @@ class Witness:
         async with self._write_lock:
             await self._reload_state()
             directory, checkpoint = self._directory.log_directory, self._stored.log_checkpoint
-            return await self._run_blocking(lambda: is_log_intact(directory, checkpoint))
+            self._is_log_intact = await self._run_blocking(
+                lambda: is_log_intact(directory, checkpoint)
+            )
+            return self._is_log_intact
+
+    async def check_exit_marker(self) -> None:
+        """Update `suspect_log_position`. This process must not have the marker locked."""
+        directory, checkpoint = self._directory, self._stored.log_checkpoint
+        if not await self._run_blocking(lambda: is_marker_locked(directory.exit_marker_file)):
+            self.suspect_log_position = None
+        elif self.suspect_log_position is None:
+            self.suspect_log_position = await self._run_blocking(
+                lambda: read_log_position(directory.log_directory, checkpoint)
+            )
+
+    def list_preferred_voters(self, names: Iterable[str]) -> list[str]:
+        """Return those whose log is not suspect, or is ahead of this member's suspect one."""
+        if self.suspect_log_position is None:
+            return []
+        return sorted(
+            name
+            for name in names
+            if (priority := self._last_replies[name].start_priority)
+            and (priority, name) > (self.suspect_log_position, self._config.name)
+        )
 
     async def is_disk_unchanged(self) -> bool:
         """Return whether etcd last ran on this state of these very files, on this running host."""
+        if self.suspect_log_position is not None:
+            return False
         host_counter = await self._run_blocking(self._host_counter.read_value)
         if host_counter is None and self._stored.has_host_counter:
             return False
@@ -150,6 +187,10 @@ class Witness:
 
     async def record_cluster_id(self, cluster_id: str) -> None:
         await self._store_state(cluster_id=cluster_id)
+
+    async def record_voter(self) -> None:
+        await self._store_state(is_voter=True)
+        self.has_etcd_failed = False
 
     async def run(self, session: aiohttp.ClientSession) -> None:
         """Store and exchange the counters periodically, until cancelled."""
@@ -227,11 +268,19 @@ class Witness:
             # even with --bootstrap.
             self._merge_counters(dict.fromkeys(coordinators.keys() - self._witnessed.keys(), 1))
         name, cluster_id = self._config.name, self._stored.cluster_id
+        sender = coordinators, name, cluster_id, self._get_start_priority()
         return msgspec.json.encode(
-            WitnessMessage(
-                self._witnessed, self._etcd_url, is_durable, coordinators, name, cluster_id
-            )
+            WitnessMessage(self._witnessed, self._etcd_url, is_durable, *sender)
         )
+
+    def _get_start_priority(self) -> tuple[int, int] | None:
+        """Others wait for a member with a priority, so one that cannot vote must have none."""
+        is_usable = self._stored.is_voter and self._is_log_intact and self.is_writable
+        if not is_usable or self.is_disk_behind or self.has_etcd_failed:
+            return None
+        if not self._directory.has_etcd_data():
+            return None
+        return self.suspect_log_position or _COMPLETE_LOG_PRIORITY
 
     def _is_listed(self, reply: WitnessMessage) -> bool:
         """A coordinator that was removed, or has moved elsewhere, must not add itself again."""
@@ -273,6 +322,7 @@ class Witness:
         is_replaced: bool = False,
         cluster_id: str | None = None,
         is_verified: bool = False,
+        is_voter: bool = False,
     ) -> None:
         async with self._write_lock:
             await self._reload_state()
@@ -306,6 +356,7 @@ class Witness:
                 log_checkpoint=checkpoint,
                 disk_identity=disk_identity,
                 has_host_counter=stored.has_host_counter or is_current,
+                is_voter=is_voter or (stored.is_voter and not is_replaced),
             )
             if state != stored:
                 await self._run_blocking(lambda: directory.write_state(state))

@@ -64,7 +64,8 @@ class MemberGroup:
             self.tasks[index].cancel()
             if process := self.find_etcd_process(index):
                 process.kill()
-        await asyncio.wait([self.tasks.pop(index) for index in indices])
+        if indices:
+            await asyncio.wait([self.tasks.pop(index) for index in indices])
 
     def find_etcd_process(self, index):
         argument = f"--data-dir={self.get_directory(index).etcd_data_directory}"

@@ -2,8 +2,10 @@
 
 import asyncio
 import math
+import os
 import re
 import shutil
+import signal
 import struct
 from base64 import b64decode
 from pathlib import Path
@@ -14,10 +16,12 @@ from msgspec import structs
 
 from rookfl.etcd_supervisor import divergence
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.exit_marker import is_marker_locked, lock_marker
 from rookfl.etcd_supervisor.host_counter import HostCounter
+from rookfl.etcd_supervisor.log_position import read_log_position
 from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.etcd_supervisor.member_state import MemberState, request_bootstrap
-from rookfl.etcd_supervisor.process import create_etcd_arguments
+from rookfl.etcd_supervisor.process import EtcdOutput, create_etcd_arguments, run_etcd
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.etcd import gateway
 from rookfl.storage.etcd.gateway import EtcdStore
@@ -26,7 +30,6 @@ from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import StateReplica
 from rookfl.storage.state.snapshot import Snapshot
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.etcd_supervisor import member_group
 from tests.integration.etcd_supervisor.disk_damage import PAGE_SIZE, zero_block
 from tests.integration.etcd_supervisor.member_group import (
@@ -421,9 +424,11 @@ async def test_disk_of_release_0_6_starts_while_another_coordinator_is_down(crea
     await group.assert_complete_data(1)
 
 
-@mark_known_bug("volume-reverted-within-one-counter-interval")
-async def test_volume_that_is_reverted_within_one_counter_interval_waits(create_group):
-    group = await create_group()
+async def revert_last_write(group):
+    """Members 0 and 1 acknowledge a write. Member 1 loses it, and keeps its last counter.
+
+    Return the exit marker that a power loss would have left on member 0.
+    """
     await group.kill_members(2)
     # The snapshot, the write and the crash all precede the next counter.
     await group.members[1]._witness._write_lock.acquire()
@@ -431,11 +436,113 @@ async def test_volume_that_is_reverted_within_one_counter_interval_waits(create_
     group.copy_disk(1)
     group.find_etcd_process(1).resume()
     await group.write_key(0)
+    locked_marker = group.get_directory(0).exit_marker_file.read_bytes()
     await group.kill_members(0, 1)
     restore_volume(group, 1)
-    is_waiting = await is_member_waiting(group)
-    with expect_bug():
-        assert is_waiting
+    return locked_marker
+
+
+def delay_etcd_start(group, index, path):
+    """Return the file without which the member's etcd does not start, although its node answers."""
+    flag = path.with_suffix(".start")
+    loop = f'[ "$1" = --version ] || until [ -e {flag} ]; do sleep 0.1; done'
+    path.write_text(f'#!/bin/sh\n{loop}\nexec {resolve_etcd_binary()} "$@"\n')
+    path.chmod(0o755)
+    group.change_member_config(index, binary=path)
+    return flag
+
+
+@pytest.mark.parametrize("has_witness_lost_power", [False, True])
+async def test_volume_that_is_reverted_within_one_counter_interval_waits(
+    create_group, tmp_path, has_witness_lost_power
+):
+    group = await create_group()
+    locked_marker = await revert_last_write(group)
+    assert await is_member_waiting(group)
+
+    # Member 0 has no higher counter of member 1, and only its log shows the loss.
+    if has_witness_lost_power:
+        group.get_directory(0).exit_marker_file.write_bytes(locked_marker)
+    start_flag = delay_etcd_start(group, 0, tmp_path / "slow-etcd")
+    group.spawn_members(0)
+    member = group.members[1]
+    await wait_until(lambda: member.is_voting or "must elect a leader first" in member.wait_reason)
+    assert not member.is_voting
+    start_flag.touch()
+    await group.wait_for_voters(0, 1, 2)
+    await group.assert_recovered(1)
+
+
+@pytest.mark.parametrize("defect", [None, "exit", "learner", "empty log directory"])
+async def test_cluster_starts_after_power_loss_without_its_best_log(create_group, tmp_path, defect):
+    group = await create_group()
+    paths = [group.get_directory(index).exit_marker_file for index in range(3)]
+    locked_markers = [path.read_bytes() for path in paths]
+    if defect == "learner":
+        await group.kill_members(2)
+        group.wipe_disk(2)
+        group.spawn_members(2)
+        group.members[2]._promote_member = lambda _: asyncio.sleep(0)
+        await wait_until(group.get_directory(2).has_etcd_data)
+    await group.kill_members(0, 1, 2)
+    # The log of member 2 is not suspect, so it precedes the others.
+    for path, content in zip(paths[:2], locked_markers, strict=False):
+        path.write_bytes(content)
+    if defect == "exit":
+        group.change_member_config(2, binary=tmp_path / "failing-etcd")
+        script = f'#!/bin/sh\n[ "$1" = --version ] && exec {resolve_etcd_binary()} "$@"\n'
+        (tmp_path / "failing-etcd").write_text(script)
+        (tmp_path / "failing-etcd").chmod(0o755)
+    elif defect == "empty log directory":
+        shutil.rmtree(group.get_directory(2).log_directory)
+
+    group.spawn_members(0, 1, 2)
+    await group.wait_for_voters(0, 1)
+    await group.assert_complete_data(0)
+
+
+async def test_log_position_is_the_one_that_etcd_loads(group, monkeypatch):
+    lines, positions, parse_line = [], [], EtcdOutput.parse_line
+    monkeypatch.setattr(EtcdOutput, "parse_line", lambda *x: (lines.append(x[1]), parse_line(*x)))
+    await write_filler(group, 0, 1, PAGE_SIZE)
+    await group.kill_members(0, 1, 2)
+    directory, config = group.get_directory(0), group.configs[0]
+    member = config.etcd_member
+    options = {"is_bootstrap": False, "etcd_version": None}
+    arguments = create_etcd_arguments(
+        config, member, directory.etcd_data_directory, member.members, **options
+    )
+    for is_torn in False, True:
+        if is_torn:
+            [path] = directory.log_directory.glob("*.wal")
+            with path.open("r+b") as file:
+                file.seek((file.read().index(b"A" * 1024) // 512 + 1) * 512)
+                file.write(bytes(512))
+        positions.append(read_log_position(directory.log_directory, None))
+        lines.clear()
+        binary = resolve_etcd_binary(member.binary)
+        process = asyncio.create_task(run_etcd(binary, arguments, EtcdOutput()))
+        try:
+            await wait_until(lambda: any("lastindex" in line for line in lines))
+        finally:
+            process.cancel()
+            await asyncio.wait([process])
+        term, index = positions[-1]
+        assert f"lastindex: {index}, lastterm: {term}]" in "".join(lines)
+    assert positions[1] < positions[0]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+async def test_exit_marker_is_locked_until_its_holder_exits(tmp_path, signal_number):
+    path = tmp_path / "marker"
+    async with lock_marker(path) as lock:
+        assert is_marker_locked(path)
+        os.kill(lock.holder.pid, signal_number)
+        await asyncio.wait([exit_task := asyncio.create_task(lock.holder.wait())], timeout=0.2)
+        if signal_number == signal.SIGKILL:
+            await exit_task
+        assert is_marker_locked(path) == (signal_number == signal.SIGTERM)
+    assert not is_marker_locked(path)
 
 
 def create_store(group, index):
