@@ -105,3 +105,21 @@ A withdrawal skips only its own job's flagged releases, so it first returned pho
 
 A replaced model with other tensor names is exempt from the gate, because no evaluation accepts it. One with other shapes is not, so the gate refuses if the devices cannot score it.
 The list can have a release too many, when only several routes together hide it. A property test compares it with the releases that devices lose.
+
+## A gated release stores whom it omitted
+
+A gate omits the devices with another job's release, and [a withdrawal there gave them the gated model](bugs/withdrawal-serves-unscored-release.md).
+
+| Option | Verdict |
+|---|---|
+| Refuse the withdrawal | It keeps a harmful model in service. |
+| The withdrawing job repeats the entry job's earlier release | Its devices would then be omitted from every later gate. Not built. |
+| The withdrawal writes the exclusion into the gated release | A restore and a deletion can end a release too, and each would need that write. Not built. |
+| Omitted devices get no model | No release would remain, but a phone would lose a good model for its bundled one. |
+| The release stores them, and every read skips it for them | Chosen. It holds however the other release ends. |
+
+An omission is the other release's route, conditions, rollout and own omissions. Anything wider would keep the release from devices that have scored it.
+Routes that differ only in their locales are merged, so a language costs a few bytes. Any other route costs about 150, within a release's 12 KiB.
+
+The earlier release is `remaining` from the start, although no device gets it yet. That keeps it in the history, and lets an operator withdraw it.
+Only a gate and a withdrawal ask whether the omitted devices still have another release. So a gate compares with it only once devices get it, and a withdrawal is refused if it would return them to a flagged one.

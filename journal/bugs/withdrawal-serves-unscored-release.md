@@ -1,12 +1,13 @@
-# A withdrawal serves a gated model to devices that its gate omitted
+# A withdrawal served a gated model to devices that its gate omitted
 
-Status: open
+Status: fixed
 
-An independent tester (a model) read this in the code, and the test reproduces it. A gate omits the devices that have another job's release. When that release is withdrawn and its job has no earlier one, they get the gated model, which none of them has scored.
+An independent tester (a model) read this in the code, and the test reproduced it. A gate omits the devices that have another job's release. When that release was withdrawn and its job had no earlier one, they got the gated model, which none of them had scored.
 
-**Cause.** A release does not store the devices that its gate omitted, so a read cannot skip it for them.
+**Cause.** A release did not store the devices that its gate omitted, so a read could not skip it for them.
 
-**Attempts.** Only [the rollout](rollout-reaches-unscored-devices.md) is refused. Refusing the withdrawal was rejected, because it would keep a harmful model in service.
-A fix has to store the omitted routes in the release, and keep its predecessor for them. That changes reads and retention, and was not built.
+**Fix.** It [stores them](../release-routing.md#a-gated-release-stores-whom-it-omitted), and they get the last release that did not omit them. A later gate compares with that one too.
 
-**Test.** `test_withdrawal_serves_no_gated_model_to_omitted_devices` in `tests/integration/coordinator/releases/test_gate_recipients.py`, a strict expected failure.
+**Cost.** The field `omissions` in format 7. The earlier release stays `remaining`, so a restore needs `--withdraw-release`, and it counts among the 16. A gated release of 0.6.0 has no such record.
+
+**Test.** `test_withdrawal_serves_no_gated_model_to_omitted_devices` in `tests/integration/coordinator/releases/test_gate_recipients.py`, and `test_gated_release_reaches_only_the_devices_that_it_reached_at_first`.

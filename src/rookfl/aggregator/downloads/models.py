@@ -9,8 +9,8 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.releases import ModelFile, list_pinned_files
 from rookfl.core.rounds.dependencies import list_copied_routes
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.release_routes import is_routed, route_release
-from rookfl.core.settings.targeting import DeviceProfile
+from rookfl.core.rounds.release_routes import route_release
+from rookfl.core.settings.targeting import DeviceProfile, is_routed
 from rookfl.protocol import device
 from rookfl.protocol.device import ModelVersion
 from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError, UnavailableError

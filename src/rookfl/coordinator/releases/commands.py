@@ -50,7 +50,7 @@ from rookfl.core.records.releases import (
 )
 from rookfl.core.rounds.dependencies import is_release_flagged, list_entry_ids
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.release_recipients import list_overriding_releases
+from rookfl.core.rounds.release_recipients import collect_omissions, list_overriding_releases
 from rookfl.core.rounds.release_routes import assign_route, list_replaced_releases
 from rookfl.core.rounds.release_withdrawals import find_withdrawal_conflict
 from rookfl.core.settings.targeting import get_conditions
@@ -281,6 +281,9 @@ class ReleaseCommands:
         if release.route and release.route.entry_job not in entry_ids:
             # A stopped job can outlast its entry job.
             release = structs.replace(release, route=UNSET)
+        if not release.is_gate_skipped:
+            omissions = collect_omissions(snapshot.jobs, job, release)
+            release = structs.replace(release, omissions=omissions or UNSET)
         if release.replaced_ranks and (reason := find_upgrade_wait(snapshot)):
             # An earlier node would drop that field. It derives the route and the rank itself.
             message = f"replacing the release of job {min(release.replaced_ranks)!r} needs every"

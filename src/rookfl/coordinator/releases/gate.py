@@ -22,6 +22,7 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.release_recipients import (
     compute_override_percentages,
     compute_recipients_digest,
+    remove_covered_omissions,
 )
 from rookfl.core.rounds.release_routes import list_replaced_releases
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -48,7 +49,7 @@ async def find_exempt_digests(replicator: BlobReplicator, snapshot: Snapshot, jo
     if job.targeting and job.targeting.entry_job:
         snapshot.check_readable_jobs("the gate of a routed job")
     digests = set()
-    for model in list_pinned_models(list_replaced_releases(snapshot.jobs, job)):
+    for model in list_pinned_models(_list_replaced_releases(snapshot.jobs, job)):
         source = snapshot.get_job(model.job_id)
         try:
             await read_usable_version(
@@ -67,7 +68,8 @@ def list_baselines(jobs: Mapping[str, Job], job: Job, exempt_digests: Collection
     An 8-bit copy is compared with another route's model, because only that job has its copy.
     """
     others = _list_other_baselines(jobs, job, exempt_digests)
-    return (*list_gate_baselines(job.releases, job.targeting), *others)
+    history = remove_covered_omissions({**jobs, job.job_id: job})[job.job_id].releases
+    return (*list_gate_baselines(history, job.targeting), *others)
 
 
 async def read_gate_evaluations(
@@ -162,12 +164,16 @@ def check_gate(
         _check_evaluation(job, release.gate, match, comparison, digest)
 
 
+def _list_replaced_releases(jobs: Mapping[str, Job], job: Job) -> list[Release]:
+    return list_replaced_releases(remove_covered_omissions(jobs), job)
+
+
 def _list_other_baselines(
     jobs: Mapping[str, Job], job: Job, exempt_digests: Collection[str]
 ) -> History:
     replaced = {
         release.model.digest: structs.replace(release, artifacts=UNSET)
-        for release in list_replaced_releases(jobs, job)
+        for release in _list_replaced_releases(jobs, job)
         if release.model and release.model.digest not in exempt_digests
     }
     return tuple(replaced.values())

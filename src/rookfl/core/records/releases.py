@@ -5,13 +5,18 @@ others get the one before it, whose `percentage` is always 100. No function here
 of a number. `core.rounds.release_routes` derives the number that a device sees.
 """
 
-import hashlib
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Annotated
 
 from msgspec import UNSET, Meta, Struct, UnsetType, structs
 
 from rookfl.core.records.provenance import Provenance
+from rookfl.core.records.release_omissions import (
+    Omission,
+    is_in_rollout,
+    is_omitted,
+    list_uncovered_omissions,
+)
 from rookfl.core.settings.base import Fraction, Settings
 from rookfl.core.settings.targeting import (
     DeviceProfile,
@@ -110,6 +115,8 @@ class Release(Struct, frozen=True):
     rank: int | UnsetType = UNSET
     # By job ID, the routed releases that no device of this release of their entry job gets.
     replaced_ranks: dict[str, tuple[int, ...]] | UnsetType = UNSET
+    # The devices that the gate omitted. They get an earlier release once they have no other job's.
+    omissions: tuple[Omission, ...] | UnsetType = UNSET
     # Release 0.6.0 may have served other files under `number`.
     has_reused_number: bool | UnsetType = UNSET
 
@@ -134,6 +141,13 @@ class Release(Struct, frozen=True):
             self.targeting, profile, allows_undeclared=not self.has_other_shapes
         )
 
+    def omits_device(self, route: TargetingConfig, device_id: str, profile: DeviceProfile) -> bool:
+        return is_omitted(self.omissions or (), route, device_id, profile)
+
+    def omits_devices_of(self, earlier: "Release", scope: TargetingConfig | None) -> bool:
+        """Return whether it may omit a device of `scope` that `earlier` does not."""
+        return bool(list_uncovered_omissions(self.omissions or (), earlier.omissions or (), scope))
+
     def covers_devices(self, targeting: TargetingConfig | None) -> bool:
         return not self.targeting or covers_targeting(self.targeting, targeting)
 
@@ -141,7 +155,9 @@ class Release(Struct, frozen=True):
         """Return whether every device that `earlier` is for can get this release."""
         omits_undeclared = self.targeting and self.has_other_shapes and not earlier.has_other_shapes
         is_covered = self.covers_devices(earlier.targeting or None) and not omits_undeclared
-        return is_covered and self.covers_routed_devices(earlier.route or None)
+        if not is_covered or self.omits_devices_of(earlier, earlier.targeting or None):
+            return False
+        return self.covers_routed_devices(earlier.route or None)
 
     def covers_routed_devices(self, route: TargetingConfig | None) -> bool:
         """Return whether it is routed to all devices of `route`. "No model" has no route."""
@@ -184,6 +200,7 @@ def list_gate_baselines(history: History, targeting: TargetingConfig | None) -> 
     for item in list_remaining_releases(history):
         if item.model and not any(
             later.covers_devices(targeting)
+            and not later.omits_devices_of(item, targeting)
             and (not item.route or later.covers_routed_devices(targeting))
             for later in baselines
         ):
@@ -227,13 +244,10 @@ def list_device_releases(
 ) -> Iterator[Release]:
     """Yield the releases that target a device, newest first, whatever their routes.
 
-    Each rollout orders the devices anew, so that no device is always among the first. A device
-    keeps a staged release that it has received under another ID.
+    A device keeps a staged release that it has received under another ID.
     """
     served = list_served_releases(history)
-    content = f"rollout/{job_id}/{served[-1].rollout_seed}/{device_id}"
-    digest = hashlib.sha256(content.encode(errors="surrogatepass")).digest()
-    is_included = 100 * int.from_bytes(digest[:4]) < served[-1].percentage * 2**32
+    is_included = is_in_rollout(device_id, job_id, served[-1].rollout_seed, served[-1].percentage)
     newest = served if is_included or highest_release > served[0].number else served[:1]
     candidates = *reversed(newest), *_list_checked_releases(history), Release(0)
     return (item for item in candidates if item.is_for_device(profile))
@@ -246,14 +260,14 @@ def select_release(
     highest_release: int = 0,
     profile: DeviceProfile = DeviceProfile(),  # noqa: B008
 ) -> Release:
-    """Return the release of a device that names the job. Its number can be any earlier one."""
+    """Return the newest release that targets a device that names the job, omissions aside."""
     return next(list_device_releases(history, job_id, device_id, highest_release, profile))
 
 
 def add_release(history: History, release: Release, *, replaces_others: bool = False) -> History:
     """Append `release` under the next number. `replaces_others` refers to other jobs' releases."""
     last = get_last_release(history)
-    names = "model", "targeting", "route", "replaced_ranks", "artifacts", "signature"
+    names = "model", "targeting", "route", "replaced_ranks", "omissions", "artifacts", "signature"
     is_repeated = all(getattr(last, name) == getattr(release, name) for name in names)
     if is_repeated and not replaces_others:
         raise ReleaseError(f"this version is already {describe_release(last)}")

@@ -7,6 +7,12 @@ import msgspec
 from msgspec import UNSET, structs
 
 from rookfl.core.legacy.stored_releases import get_ranked_releases
+from rookfl.core.records.release_omissions import (
+    Omission,
+    list_uncovered_omissions,
+    merge_omissions,
+    replace_locales,
+)
 from rookfl.core.records.releases import (
     Release,
     ReleasedModel,
@@ -14,6 +20,7 @@ from rookfl.core.records.releases import (
     list_reachable_releases,
 )
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_replacements import is_replaced
 from rookfl.core.rounds.release_routes import assign_route, route_release
 from rookfl.core.settings.targeting import (
     DeviceProfile,
@@ -48,24 +55,45 @@ class Recipients:
 
 def list_overriding_releases(jobs: Mapping[str, Job], job: Job) -> list[Release]:
     """Return the other jobs' releases that may take devices from the next one of `job`."""
-    own = job.targeting or TargetingConfig()
+    return [release for _, release in _list_overrides(jobs, job)]
 
-    def is_overriding(route: TargetingConfig) -> bool:
-        if route.entry_job == job.job_id:
-            return True
-        is_narrower = any(
-            covers_targeting(TargetingConfig(locales=own.locales), TargetingConfig(locales=(item,)))
-            for item in {*(route.locales or ())} - {*(own.locales or ())}
+
+def collect_omissions(jobs: Mapping[str, Job], job: Job, release: Release) -> tuple[Omission, ...]:
+    """Return the devices that get another job's release instead of `release` of `job`."""
+    omissions = []
+    for job_id, item in _list_overrides(jobs, job):
+        assert item.route
+        conditions = None if item.covers_devices(item.route) else item.targeting or None
+        omission = Omission(
+            item.route,
+            conditions,
+            bool(conditions and item.has_other_shapes),
+            (job_id, item.rollout_seed, item.percentage) if item.percentage < 100 else None,
+            item.omissions or (),
         )
-        return route.entry_job == own.entry_job and is_narrower and not are_disjoint(route, own)
+        entry_releases = [release]
+        if job.targeting and item.route.entry_job != job.job_id:
+            omission = replace_locales(omission, _list_narrower_locales(item.route, job.targeting))
+            entry = jobs.get(item.route.entry_job or "")
+            entry_releases = [*list_reachable_releases(entry.releases if entry else ())]
+        if not all(is_replaced(job_id, item, other) for other in entry_releases):
+            omissions.append(omission)
+    return merge_omissions(omissions)
 
-    return [
-        release
-        for other in jobs.values()
-        if other.job_id != job.job_id
-        for release in list_reachable_releases(get_ranked_releases(other))
-        if release.route and is_overriding(release.route)
-    ]
+
+def remove_covered_omissions(jobs: Mapping[str, Job]) -> dict[str, Job]:
+    """Return `jobs` with only the omitted devices that have no other job's release any more."""
+
+    def update_job(job: Job) -> Job:
+        if not any(release.omissions for release in job.releases):
+            return job
+        current, history = collect_omissions(jobs, job, Release(0)), []
+        for release in job.releases:
+            uncovered = list_uncovered_omissions(release.omissions or (), current, None)
+            history.append(structs.replace(release, omissions=merge_omissions(uncovered) or UNSET))
+        return structs.replace(job, releases=tuple(history))
+
+    return {job_id: update_job(job) for job_id, job in jobs.items()}
 
 
 def compute_override_percentages(jobs: Mapping[str, Job], job: Job) -> dict[str, float]:
@@ -89,3 +117,29 @@ def compute_recipients_digest(jobs: Mapping[str, Job], job: Job) -> str:
     }
     content = b"".join([msgspec.json.encode(job.targeting, order="sorted"), *sorted(scopes)])
     return hashlib.sha256(content).hexdigest()[:16]
+
+
+def _list_overrides(jobs: Mapping[str, Job], job: Job) -> list[tuple[str, Release]]:
+    own = job.targeting or TargetingConfig()
+
+    def is_overriding(route: TargetingConfig) -> bool:
+        if route.entry_job == job.job_id:
+            return True
+        is_sibling = route.entry_job == own.entry_job and not are_disjoint(route, own)
+        return is_sibling and bool(_list_narrower_locales(route, own))
+
+    return [
+        (other.job_id, release)
+        for other in jobs.values()
+        if other.job_id != job.job_id
+        for release in list_reachable_releases(get_ranked_releases(other))
+        if release.route and is_overriding(release.route)
+    ]
+
+
+def _list_narrower_locales(route: TargetingConfig, own: TargetingConfig) -> list[str]:
+    return [
+        item
+        for item in {*(route.locales or ())} - {*(own.locales or ())}
+        if covers_targeting(TargetingConfig(locales=own.locales), TargetingConfig(locales=(item,)))
+    ]

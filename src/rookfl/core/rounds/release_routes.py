@@ -14,8 +14,9 @@ from typing import NamedTuple
 
 from msgspec import UNSET, structs
 
-from rookfl.core.devices.locales import UNDETERMINED_LOCALE, get_specificity, list_language_ranges
+from rookfl.core.devices.locales import UNDETERMINED_LOCALE, get_specificity
 from rookfl.core.legacy.stored_releases import get_ranked_releases
+from rookfl.core.records.release_omissions import list_uncovered_omissions
 from rookfl.core.records.releases import (
     Release,
     get_last_release,
@@ -35,7 +36,8 @@ from rookfl.core.settings.targeting import (
     TargetingConfig,
     are_disjoint,
     covers_route,
-    is_targeted,
+    get_route_specificity,
+    is_routed,
 )
 
 _NUMBER_MODULUS = 10**10
@@ -77,6 +79,12 @@ def route_release(
         if release and not is_replaced(job.job_id, release, own):
             candidates.append((_create_candidate(job, release, profile.locale), job))
     if not candidates:
+        # A release replaces arms even for the devices that it omits, so only this lookup skips it.
+        if own.omissions:
+            route = TargetingConfig(entry.job_id)
+            history = entry.releases
+            releases = list_device_releases(history, entry.job_id, device_id, own_highest, profile)
+            own = next(x for x in releases if not x.omits_device(route, device_id, profile))
         return _number_release(entry, own, 0, highest_release)
     candidate, job = max(candidates)
     offset = _compute_offset(job.job_id, job.salt)
@@ -120,12 +128,6 @@ def list_replaced_releases(jobs: Mapping[str, Job], job: Job) -> list[Release]:
     ]
 
 
-def is_routed(targeting: TargetingConfig, device_id: str, profile: DeviceProfile) -> bool:
-    """An app from before 0.6.0 declares nothing, and keeps the named job's releases."""
-    fields = profile.locale, profile.app_version, profile.attributes
-    return profile != DeviceProfile() and is_targeted(targeting, device_id, *fields)
-
-
 def list_release_routes(job: Job) -> list[TargetingConfig]:
     """Return the distinct routes of the releases that are not withdrawn."""
     routes: list[TargetingConfig] = []
@@ -158,13 +160,16 @@ def _select_routed_release(
     own_highest = _get_own_highest(job, _compute_offset(job.job_id, job.salt), highest_release)
     history = get_ranked_releases(job)
     releases = list_device_releases(history, job.job_id, device_id, own_highest, profile)
-    return next((release for release in releases if release.route in routes), None)
+    for release in releases:
+        route = release.route
+        if route and route in routes and not release.omits_device(route, device_id, profile):
+            return release
+    return None
 
 
 def _create_candidate(job: Job, release: Release, locale: str) -> _Candidate:
     assert release.route
-    ranges = list_language_ranges(locale).intersection(release.route.locales or ())
-    specificity = max(map(get_specificity, ranges), default=-1)
+    specificity = get_route_specificity(release.route, locale)
     return _Candidate(specificity, release.rank or 0, job.job_id, release.number, release)
 
 
@@ -208,6 +213,8 @@ def _list_scope_releases(
 
 def _serves_all(release: Release, devices: TargetingConfig) -> bool:
     is_complete = release.percentage == 100 and release.covers_devices(devices)
+    if list_uncovered_omissions(release.omissions or (), (), devices):
+        return False
     return is_complete and bool(release.route and covers_route(release.route, devices))
 
 

@@ -2,10 +2,19 @@
 
 from collections.abc import Iterator, Mapping
 
+from msgspec import structs
+
 from rookfl.core.legacy.stored_releases import get_ranked_releases
-from rookfl.core.records.releases import History, Release, list_reachable_releases
+from rookfl.core.records.releases import (
+    History,
+    Release,
+    list_gate_baselines,
+    list_reachable_releases,
+    list_served_releases,
+)
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_recipients import remove_covered_omissions
 from rookfl.core.rounds.release_replacements import (
     is_replaced,
     is_replaced_in_scope,
@@ -19,7 +28,7 @@ from rookfl.core.settings.targeting import are_disjoint, covers_targeting
 def find_withdrawal_conflict(
     jobs: Mapping[str, Job], job: Job, withdrawn: Release, history: History
 ) -> str | None:
-    """Return why devices of `withdrawn` would keep its files, or get an arm's flagged ones.
+    """Return why devices of `withdrawn` would keep its files, or return to flagged ones.
 
     `history` is the new one of `job`. A job never waits for one that waits for it, so some job
     can always withdraw the files.
@@ -31,21 +40,14 @@ def find_withdrawal_conflict(
                 f"devices of release {withdrawn.number} would keep its files, which job "
                 f"{other.job_id!r} serves as release {release.number}; withdraw that one first"
             )
-    for other in jobs.values():
-        for release in list_routed_releases(other):
-            if (
-                is_replaced(other.job_id, release, withdrawn)
-                and is_release_flagged(jobs, release)
-                and not is_replaced_in_scope(
-                    other.job_id, release, history, withdrawn.targeting or None
-                )
-                and job.job_id not in _list_awaited_job_ids(jobs, other, release)
-            ):
-                return (
-                    f"devices of release {withdrawn.number} would return to release "
-                    f"{release.number} of job {other.job_id!r}, which the guard has flagged; "
-                    "withdraw that one first"
-                )
+    for other, release in _list_returning_releases(jobs, job, withdrawn, history):
+        is_flagged = is_release_flagged(jobs, release)
+        if is_flagged and job.job_id not in _list_awaited_job_ids(jobs, other, release):
+            return (
+                f"devices of release {withdrawn.number} would return to release "
+                f"{release.number} of job {other.job_id!r}, which the guard has flagged; "
+                "withdraw that one first"
+            )
     return None
 
 
@@ -66,6 +68,27 @@ def list_same_fallbacks(
                 is_reachable = bool(route and other_id == route.entry_job)
             if is_reachable:
                 yield other_id, release.number
+
+
+def _list_returning_releases(
+    jobs: Mapping[str, Job], job: Job, withdrawn: Release, history: History
+) -> Iterator[tuple[Job, Release]]:
+    """Yield the other jobs' replaced releases that devices of `withdrawn` get again."""
+    scope = withdrawn.targeting or None
+    before = remove_covered_omissions(jobs)
+    after = remove_covered_omissions({**jobs, job.job_id: structs.replace(job, releases=history)})
+    for job_id, other in jobs.items():
+        for release in list_routed_releases(other):
+            if is_replaced(job_id, release, withdrawn) and not is_replaced_in_scope(
+                job_id, release, history, scope
+            ):
+                yield other, release
+        # A gated release that omitted the devices passes them on to an earlier one.
+        if job_id != job.job_id and after[job_id].releases != before[job_id].releases:
+            served = list_served_releases(other.releases)
+            for release in list_gate_baselines(after[job_id].releases, withdrawn.route or None):
+                if not any(map(release.has_same_files, served)):
+                    yield other, release
 
 
 def _list_preferred_copies(

@@ -115,6 +115,18 @@ def is_targeted(
     return start <= compute_percentile(targeting.experiment, device_id) < end
 
 
+def is_routed(targeting: TargetingConfig, device_id: str, profile: DeviceProfile) -> bool:
+    """An app from before 0.6.0 declares nothing, and keeps the named job's releases."""
+    fields = profile.locale, profile.app_version, profile.attributes
+    return profile != DeviceProfile() and is_targeted(targeting, device_id, *fields)
+
+
+def get_route_specificity(route: TargetingConfig, locale: str) -> int:
+    """Return that of the route's most specific range for `locale`, or -1 if it has none."""
+    ranges = list_language_ranges(locale).intersection(route.locales or ())
+    return max(map(get_specificity, ranges), default=-1)
+
+
 def get_conditions(targeting: TargetingConfig | None) -> TargetingConfig | None:
     """Return the keys that describe devices, if any is set. An arm is a random sample of those."""
     conditions = targeting and structs.replace(targeting, entry_job=None, experiment=None, arm=None)

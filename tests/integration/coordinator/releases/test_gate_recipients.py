@@ -9,7 +9,6 @@ from rookfl.client import Gate, RefusalError, TrainingResult
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.evaluations import VersionReference
 from testkit.jobs import Device
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 # A model has its loss for each of these locales.
@@ -184,21 +183,42 @@ async def test_rollout_is_refused_once_omitted_devices_lose_their_release(
     assert (await job.operator.get_job(job.job_id)).releases[-1].percentage == 2
 
 
-@mark_known_bug("withdrawal-serves-unscored-release")
-async def test_withdrawal_serves_no_gated_model_to_omitted_devices(create_paused_job):
+async def read_digest(job, locale):
+    client = Device(job, "phone").client
+    client.locale = locale
+    return (await client.get_release()).model.digest
+
+
+@pytest.mark.parametrize("is_routed", [False, True])
+async def test_withdrawal_serves_no_gated_model_to_omitted_devices(create_paused_job, is_routed):
     entry = await create_paused_job()
-    german = await create_paused_job(entry=entry, locale="de")
-    candidate = await create_paused_job((1, 1, 9))
-    await release(entry, entry)
-    await release(german, german)
-    async with run_devices(entry, ["en-US", "de-DE"]):
-        gated = (await release(entry, candidate, gate=Gate())).releases[-1]
-    await german.operator.withdraw_release(german.job_id, 1)
-    client = Device(entry, "phone").client
-    client.locale = "de-DE"
-    served = await client.get_release()
-    with expect_bug():
-        assert served.model.digest != gated.model.digest
+    job = await create_paused_job(entry=entry, locale="en") if is_routed else entry
+    british = await create_paused_job((2, 1, 2), entry=entry, locale="en-GB")
+    earlier = (await release(entry, entry)).releases[-1].model.digest
+    await release(british, british)
+    async with run_devices(entry, ["en-US", "en-GB"]):
+        first = (await release(job, await create_paused_job((1.75, 3, 2)), gate=Gate())).releases[
+            -1
+        ]
+        # No device gets the earlier release yet, so this gate needs no comparison with it.
+        gated = (await release(job, await create_paused_job((1.5, 3, 2)), gate=Gate())).releases[-1]
+        assert gated.evaluation_id == first.evaluation_id + 1
+
+        await british.operator.withdraw_release(british.job_id, 1)
+        await british.operator.stop_job(british.job_id)
+        await british.operator.delete_job(british.job_id)
+        assert await read_digest(entry, "en-GB") == earlier
+        assert await read_digest(entry, "en-US") == gated.model.digest
+        if is_routed:
+            assert await read_digest(job, "en-GB") == gated.model.digest
+
+        sizes = dict.fromkeys(["cohort_size", "max_cohort_size", "quorum"], 4)
+        await job.operator.update_config(job.job_id, sizes)
+        # The first is better than the gated model, but worse than the one that en-GB gets.
+        with pytest.raises(RefusalError, match="locale=en-gb is worse: it changes from 2 "):
+            await release(job, await create_paused_job((0.5, 2.5, 2)), gate=Gate())
+        status = await release(job, await create_paused_job((0.5, 1, 2)), gate=Gate())
+    assert await read_digest(entry, "en-GB") == status.releases[-1].model.digest
 
 
 async def test_new_route_serves_no_earlier_release(create_paused_job):

@@ -10,8 +10,11 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records import releases
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.releases import Release, ReleasedModel
+from rookfl.core.rounds.guard import flag_versions
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.release_recipients import collect_omissions
 from rookfl.core.rounds.release_routes import assign_route, list_replaced_releases, route_release
+from rookfl.core.rounds.release_withdrawals import find_withdrawal_conflict
 from rookfl.core.settings.targeting import DeviceProfile, TargetingConfig
 from tests.unit.aggregator.test_check_in_decision import RECORD
 
@@ -105,6 +108,70 @@ def test_gate_baselines_are_the_releases_that_devices_lose(seed):
         jobs[job.job_id] = add_release(job, unix_time)
         changed = (old for old, new in zip(before, list_models(), strict=True) if old != new)
         assert baselines == {model for model in changed if model and model.job_id != job.job_id}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_gated_release_reaches_only_the_devices_that_it_reached_at_first(seed):
+    generator, jobs = random.Random(seed), {"entry": create_job("entry")}
+    conditions = [{"locales": (item,)} for item in ("en", "en-GB", "zh", "zh-Hant", "zh-TW")]
+    conditions += [{"locales": ("en-GB", "fr")}, {"locales": ("zh", "zh-TW")}]
+    conditions += [{"min_app_version": "3"}, {"experiment": "rate", "arm": (0, 50)}]
+    for index, keys in enumerate(generator.choices(conditions, k=5)):
+        jobs[str(index)] = create_job(str(index), **keys)
+    locales = "en_US", "en_GB", "zh_CN", "zh_TW", "zh_HK", "fr", "de"
+    devices, recipients = list(itertools.product("abcd", locales, "23")), {}
+
+    def read_releases(jobs):
+        entry = jobs["entry"]
+        return [
+            route_release(entry, jobs.values(), device_id, 0, DeviceProfile(*profile))
+            for device_id, *profile in devices
+        ]
+
+    for unix_time in range(1, 25):
+        job = generator.choice(list(jobs.values()))
+        last = releases.get_last_release(job.releases)
+        if last.model and generator.random() < 0.5:
+            jobs[job.job_id] = withdraw_release(job, unix_time)
+        else:
+            job = add_release(job, unix_time)
+            *earlier, release = job.releases
+            expected = [item.release.model for item in read_releases(jobs | {job.job_id: job})]
+            recipients[release.model] = [model == release.model for model in expected]
+            release = structs.replace(release, omissions=collect_omissions(jobs, job, release))
+            jobs[job.job_id] = structs.replace(job, releases=(*earlier, release))
+            assert [item.release.model for item in read_releases(jobs)] == expected
+        for index, (job_id, release, _) in enumerate(read_releases(jobs)):
+            if release.model:
+                assert recipients[release.model][index]
+                assert release in releases.list_reachable_releases(jobs[job_id].releases)
+
+
+def test_omissions_of_many_languages_and_a_staged_release_are_exact():
+    locales = [f"{a}-{b}" for a in ("de", "en") for b in ("DE", "CH", "GB", "FR")]
+    jobs = {item: add_release(create_job(item, locales=(item,)), 1) for item in locales}
+    jobs["fr"] = add_release(create_job("fr", locales=("fr",)), 1, percentage=50)
+    entry = add_release(create_job("entry"), 2)
+    omissions = collect_omissions(jobs, entry, entry.releases[0])
+    assert len(omissions) == 2
+    release = structs.replace(entry.releases[0], omissions=omissions)
+    gated = structs.replace(entry, releases=(release,))
+    for device_id, locale in itertools.product("abcdefgh", ["fr", "zh", *locales]):
+        profile = DeviceProfile(locale)
+        is_omitted = route_release(entry, jobs.values(), device_id, 0, profile).job_id != "entry"
+        assert (route_release(gated, (), device_id, 0, profile).release.model is None) == is_omitted
+
+
+def test_withdrawal_returns_omitted_devices_to_no_flagged_release():
+    german = add_release(create_job("de", locales=("de",)), 1)
+    entry = add_release(add_release(create_job("entry"), 2), 3)
+    first, last = entry.releases
+    last = structs.replace(last, omissions=collect_omissions({"de": german}, entry, last))
+    entry = structs.replace(entry, releases=(first, last))
+    arguments = german, german.releases[0], withdraw_release(german, 4).releases
+    assert find_withdrawal_conflict({"entry": entry, "de": german}, *arguments) is None
+    jobs = {"entry": flag_versions(entry, 2, 2), "de": german}
+    assert "release 1 of job 'entry', which the guard" in find_withdrawal_conflict(jobs, *arguments)
 
 
 def test_gate_baselines_include_staged_releases_and_partial_routes():
