@@ -9,11 +9,12 @@ KERAS_BACKEND selects the backend, for example `torch`.
 import functools
 import json
 import sys
+from pathlib import Path
 
 import keras
 import numpy as np
-from safetensors.numpy import load_file
 
+from rookfl.client import decode_quantized
 from rookfl.client.keras import create_result, load_weights, save_weights
 from rookfl.simulator.language import VOCABULARY_SIZE, Language
 
@@ -68,7 +69,7 @@ if __name__ == "__main__":
             save_weights(get_network(), path)
         case ["evaluate", path]:
             examples = np.concatenate(LANGUAGE.generate_held_out_set())
-            metrics = evaluate_model(load_file(path), examples)
+            metrics = evaluate_model(decode_quantized(Path(path).read_bytes()), examples)
             print(json.dumps({name: round(float(value), 3) for name, value in metrics.items()}))
         case _:
             sys.exit(__doc__)

@@ -14,6 +14,6 @@ An independent tester (a model) found it, before a release. An app of 0.6.0 rais
 Refusing the private job left no remedy for a transposed view, which `tied_tensors` cannot express.
 
 **Cost.** A plain job transfers each view again, as in 0.6.0. An app of 0.6.0 refuses a private job with undeclared views, in which it hardly learned. A cluster of 0.6.0 ignores both keys.
-Keras tensors from another file reader [load by order](keras-operand-order-swaps-weights.md).
+Keras tensors from another file reader [are refused if their order matters](keras-operand-order-swaps-weights.md).
 
 **Test.** `test_installed_app_loads_new_files` runs the SDK of 0.6.0. Also `test_quantized_copies_identify_the_layers` and `tests/unit/client/test_client_aliases.py`.

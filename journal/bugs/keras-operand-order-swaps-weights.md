@@ -1,8 +1,8 @@
 # In a functional Keras model, `item * user` instead of `user * item` swapped two layers
 
-Status: open
+Status: fixed
 
-An independent tester (a model) found it. `load_weights` succeeded, and the outputs differed by 2.7. It is fixed for tensors that the SDK decodes, and open for tensors without their file's metadata.
+An independent tester (a model) found it. `load_weights` succeeded, and the outputs differed by 2.7.
 
 **Cause.** Default names are numbered in the order of Keras's traversal of the graph.
 
@@ -16,9 +16,12 @@ A key uses the layer's weighted ancestors, then their options and unary operatio
 | One hash of the whole graph | An app without the training graph's dropout would be refused. |
 | Symmetric layers numbered in Keras's order | Tried. That order is by depth, so a dropout in one branch mixed the branches, with a relative error of 1.0. They are now numbered depth first. |
 
-**Open.** The tester's script reads the file with `safetensors.numpy.load_file`, which drops the metadata, and still fails. With the names that 0.6.0 needs, the files of both operand orders have equal names and shapes, so no loader can tell them apart.
+**Tensors without metadata.** The tester's script reads the file with `safetensors.numpy.load_file`, which drops it. With the names that 0.6.0 needs, the files of both operand orders have equal names and shapes, so no loader can tell them apart.
+`load_weights` now refuses such tensors if two unnamed layers have equal shapes and an equal depth, or are attributes of one layer. The script therefore ends at that refusal. A residual network still loads. The simulator's copies had lost the metadata too, and keep it.
+
+**Limits.** A file of 0.6.0 never had the metadata, and must still open, so it loads by order, as does any file in an app of 0.6.0.
 Branches that differ only in a `Lambda` or in a custom layer's option count as symmetric.
 
-**Cost.** A later app that changes such a layer's connections or its input's name is refused.
+**Cost.** A later app that changes such a layer's connections or its input's name is refused. A program that reads such a model with `load_file` must call `decode_quantized` instead.
 
-**Test.** `test_order_of_operands_does_not_swap_weights` makes the script's check with the SDK's decoder. `test_tensors_without_metadata_do_not_swap` is the expected failure.
+**Test.** `test_order_of_operands_does_not_swap_weights` makes the script's check with the SDK's decoder. `test_tensors_without_metadata_do_not_swap` checks the refusal.

@@ -47,6 +47,8 @@ class _Alias(NamedTuple):
     name: str
     # Whether a sibling of its class has equal shapes, so that a swap would raise no error.
     is_required: bool
+    # Whether the order of two operands or assignments alone would swap it with such a sibling.
+    is_order_dependent: bool
 
 
 def get_roles(network: keras.Layer) -> Roles:
@@ -88,6 +90,8 @@ def save_weights(network: keras.Layer, path: str | Path, *, include_frozen: bool
 def load_weights(network: keras.Layer, model: Tensors) -> None:
     """Copy `model` into `network`. It may lack the frozen weights."""
     roles = _infer_roles(weights := _index_weights(network))
+    if get_layer_names(model) is None:
+        _check_order_independent(network, model)
     names = _match_names(network, split_controls(model)[0], weights)
     model = {name: model[model_name] for model_name, name in names.items()}
     missing_names = [name for name in weights if name not in model and roles[name] != "frozen"]
@@ -127,6 +131,18 @@ def create_result(
             array = _convert_to_array(keras.ops.cast(array, "bfloat16"))
         delta[name] = subtract_tensor(_convert_to_array(variable), array)
     return TrainingResult(delta, example_count, is_delta=True, metrics=metrics or {})
+
+
+def _check_order_independent(network: keras.Layer, model: Tensors) -> None:
+    paths = {path for path, alias in _iterate_aliases(network) if alias.is_order_dependent}
+    for parts in (tuple(name.split("/")) for name in model):
+        if any(parts[:length] in paths for length in range(1, len(parts) + 1)):
+            raise ValueError(
+                f"tensor {'/'.join(parts)!r} belongs to one of several unnamed layers with equal "
+                "shapes, which only the file's metadata tells apart, and `model` has copied arrays "
+                "or is from another file reader; pass the result of `download_tensors` or of "
+                "`rookfl.client.decode_quantized(file_content)`"
+            )
 
 
 def _check_sublayers_built(layer: keras.Layer, prefix: str, include_frozen: bool) -> None:
@@ -187,7 +203,7 @@ def _match_names(
 ) -> dict[str, str]:
     """Return the name in `_index_weights`, by the name in `model`."""
     paths = {(*path[:-1], alias.name): path for path, alias in _iterate_aliases(network)}
-    names, layer_names = {}, json.loads(get_layer_names(model))
+    names, layer_names = {}, json.loads(get_layer_names(model) or "{}")
     for name in model:
         path: tuple[str, ...] = ()
         for part in layer_names.get(name, name).split("/"):
@@ -203,8 +219,12 @@ def _iterate_aliases(
     sublayers = dict(_iterate_sublayers(layer))
     for name, sublayer in sublayers.items():
         yield from _iterate_aliases(sublayer, (*prefix, name))
+    depths: dict[int, int] = {}
     if isinstance(layer, keras.Function):
         suffixes = identify_layers(layer)
+        depths = {
+            id(x): depth for depth, items in layer._operations_by_depth.items() for x in items
+        }
     elif type(layer).__module__.startswith("keras.") or isinstance(layer, keras.Sequential):
         # No app's assignments decide the order in these.
         return
@@ -215,15 +235,20 @@ def _iterate_aliases(
     variables = dict(_assign_names(layer._trainable_variables + layer._non_trainable_variables))
     children = variables | sublayers
     stems = {name: _get_default_stem(child) or child.name for name, child in children.items()}
-    layouts = Counter(
-        (stems[name], *(tuple(variable.shape) for variable in child_variables))
+    layouts = {
+        name: (stems[name], *(tuple(variable.shape) for variable in child_variables))
         for name, child in children.items()
         if (child_variables := child.weights if isinstance(child, keras.Layer) else [child])
-    )
-    ambiguous_stems = {layout[0] for layout, count in layouts.items() if count > 1}
+    }
+    ambiguous_stems = {layout[0] for layout, n in Counter(layouts.values()).items() if n > 1}
+    # Keras numbers a graph's layers by depth, so only the order within one depth can change.
+    positions = {name: (depths.get(id(children[name])), layouts[name]) for name in layouts}
+    counts = Counter(positions.values())
     for name, child in children.items():
         if suffix := suffixes.get(id(child)):
-            yield (*prefix, name), _Alias(stems[name] + suffix, stems[name] in ambiguous_stems)
+            is_tied = name in positions and counts[positions[name]] > 1
+            alias = _Alias(stems[name] + suffix, stems[name] in ambiguous_stems, is_tied)
+            yield (*prefix, name), alias
 
 
 def _iterate_attributes(

@@ -19,6 +19,7 @@ from rookfl.simulator.text.corpus import Windows, count_targets
 from rookfl.simulator.text.models import draw_batches, find_architecture
 from rookfl.simulator.text.phones import draw_windows
 from rookfl.tensors import Tensors, flatten_tensors, split_vector
+from rookfl.tensors.layer_names import LAYER_NAMES_KEY, get_layer_names, record_layer_names
 
 # One forward pass of a batch. Over thousands of phones the mean is precise enough.
 _EVALUATED_EXAMPLE_COUNT = 16
@@ -94,7 +95,9 @@ class Trainer:
 
 
 def _copy_tensors(tensors: Tensors) -> Tensors:
-    return {name: tensor.copy() for name, tensor in tensors.items()}
+    copies = {name: tensor.copy() for name, tensor in tensors.items()}
+    record_layer_names(copies, {LAYER_NAMES_KEY: get_layer_names(tensors) or ""})
+    return copies
 
 
 def _train_on_examples(

@@ -15,12 +15,11 @@ _texts: dict[int, str] = {}
 
 
 def record_layer_names(model: Tensors, metadata: Metadata) -> None:
-    if text := metadata.get(LAYER_NAMES_KEY):
-        for array in model.values():
-            _texts[id(array)] = text
-            weakref.finalize(array, _texts.pop, id(array), None)
+    for array in model.values():
+        _texts[id(array)] = metadata.get(LAYER_NAMES_KEY) or "{}"
+        weakref.finalize(array, _texts.pop, id(array), None)
 
 
-def get_layer_names(model: Tensors) -> str:
-    """Return the JSON object of the file that `model` was decoded from, or an empty one."""
-    return next((_texts[id(array)] for array in model.values() if id(array) in _texts), "{}")
+def get_layer_names(model: Tensors) -> str | None:
+    """Return the JSON object of the file that `model` was decoded from, if that is known."""
+    return next((_texts[id(array)] for array in model.values() if id(array) in _texts), None)

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from rookfl.protocol.encodings import decode_quantized
+from rookfl.tensors import encode_tensors
 
 os.environ["KERAS_BACKEND"] = "torch"
 
@@ -260,6 +261,6 @@ def test_stored_names_by_order_still_load(keras, adapter):
     network = create_projections(keras, "layer", ["dense_1", "dense"])
     names = "projections/dense/kernel", "projections/dense_1/kernel"
     model = {name: np.full((4, 4), index, np.float32) for index, name in enumerate(names)}
-    adapter.load_weights(network, model)
+    adapter.load_weights(network, model := decode_quantized(encode_tensors(model)))
     assert network.layers[0].dense.get_weights()[0].min() == 1
     assert adapter.create_result(network, model, 1).tensors.keys() == model.keys()

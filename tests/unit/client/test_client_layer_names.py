@@ -12,9 +12,9 @@ from rookfl.copies import ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds.downloads import Grid
 from rookfl.protocol.encodings import decode_quantized, encode_model_copy
-from rookfl.tensors import decode_tensors, get_metadata
+from rookfl.simulator.trainers import _copy_tensors
+from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.layer_names import LAYER_NAMES_KEY
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.releases import RELEASE_COMMITS, create_release_prefix
 
 os.environ["KERAS_BACKEND"] = "torch"
@@ -116,9 +116,33 @@ def test_quantized_copies_identify_the_layers(tmp_path):
     assert LAYER_NAMES_KEY not in get_metadata(encode_model_copy(old_config, content))
 
 
-@mark_known_bug("keras-operand-order-swaps-weights")
-def test_tensors_without_metadata_do_not_swap(tmp_path):
-    model = decode_tensors(save_network(saved := create_network("inputs"), tmp_path))
-    error = compute_error(create_network("inputs", is_swapped=True), model, saved)
-    with expect_bug():
-        assert error < 1e-5
+@pytest.mark.parametrize("form", ["inputs", "option", "symmetric"])
+def test_tensors_without_metadata_do_not_swap(tmp_path, form):
+    content = save_network(saved := create_network(form), tmp_path)
+    network = create_network(form, is_swapped=True)
+    weights = network.get_weights()
+    with pytest.raises(ValueError, match="decode_quantized"):
+        compute_error(network, decode_tensors(content), saved)
+    assert all(map(np.array_equal, weights, network.get_weights()))
+    # The simulator passes such copies to a training function.
+    assert compute_error(network, _copy_tensors(decode_quantized(content)), saved) < 1e-5
+
+
+def test_file_of_release_0_6_loads_by_order(tmp_path):
+    tensors = decode_tensors(save_network(saved := create_network("inputs"), tmp_path))
+    model = decode_quantized(encode_tensors(tensors))
+    assert compute_error(create_network("inputs"), model, saved) < 1e-5
+
+
+def test_residual_layers_load_without_metadata(tmp_path):
+    import keras
+
+    def create_residual_network(is_swapped):
+        values, item = inputs = [keras.Input([32]), keras.Input([32])]
+        for _ in range(3):
+            branch = keras.layers.Dense(32, "tanh")(values)
+            values = branch + values if is_swapped else values + branch
+        return keras.Model(inputs, values * item)
+
+    model = decode_tensors(save_network(saved := create_residual_network(False), tmp_path))
+    assert compute_error(create_residual_network(True), model, saved) < 1e-5
