@@ -87,7 +87,7 @@ left half of the English phones on an arm for good. So an arm is spared only if 
 does not wait for it, directly or through others. In a cycle the command succeeds, and names the other job.
 
 **A restore** cannot know of a later withdrawal of a remaining release. Dropping all remaining releases would take good models from phones, and a notice would come after phones had loaded the model.
-So it refuses until `--withdraw-release` says which. A backup from before format 7 restores with the command of its own manual, and the output lists the remaining releases.
+So it refuses until `--withdraw-release` says which. That includes a backup from before format 7, whose cluster may have been upgraded since.
 
 **The check** now has scripts, experiments, continued arms and swapped entry jobs, and follows each refused withdrawal to the job that it names. Its first reference had copied the product's rule
 of equal conditions, so it agreed with the bug. It now compares sets of enumerated phones.

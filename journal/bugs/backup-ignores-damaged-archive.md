@@ -8,6 +8,6 @@ An independent tester (a model) found this. Only `verify --archive` noticed the 
 
 **Fix.** A backup also reads the directory's archived manifests and pruned models, and a restore its archived manifests. Both finish, name the damaged ones, and exit with 1.
 
-**Cost and limits.** Each backup reads every saved model, so with `--keep-models` its reads grow with the history (calculated: 8 GB for 1,000 models of 8 MB). An absent file is not reported, because the manifest may be in another archive.
+**Cost and limits.** Each backup reads every saved model, so with `--keep-models` its reads grow with the history (calculated: 8 GB for 1,000 models of 8 MB). An absent file [needed a further fix](backup-ignores-absent-archive.md).
 
 **Test.** `test_damaged_last_copies_are_named` in `tests/integration/cli/test_archives.py`.

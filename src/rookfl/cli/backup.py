@@ -237,6 +237,13 @@ def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str]) -> 
             )
         if backup_file.missing_blobs:
             errors.append(f"{prefix} {describe_blobs(versions, backup_file.missing_blobs)}")
+        if backup_file.absent_manifests:
+            errors.append(
+                f"job {job.job_id!r}: the backup is usable, but has lost "
+                f"{describe_blobs(versions, backup_file.absent_manifests)}, which the source has "
+                f"archived; copy each such file to blobs/{job.job_id} from another copy, unless "
+                "another archive has it; later backups do not report it again"
+            )
         if backup_file.damaged_blobs:
             errors.append(
                 f"job {job.job_id!r}: the backup is usable, but has a damaged copy of "

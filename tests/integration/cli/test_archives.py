@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -130,6 +131,32 @@ async def test_damaged_last_copies_are_named(create_cluster, transport, tmp_path
     await delete_job(job)
     output = await run_command(job, "backup", "restore", tmp_path, job.job_id, expected_code=1)
     assert "is restored" in output and "the manifest of version 1" in output
+
+
+async def test_absent_archived_manifests_are_named(create_cluster, transport, tmp_path):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    records, directory = await publish_versions(job, 8), tmp_path / "backup"
+
+    def delete_manifest(version):
+        [path] = directory.glob(f"blobs/*/*/{records[version].manifest_digest}*")
+        path.unlink()
+
+    # The backup never has the first two manifests.
+    await run_command(job, "job", "archive", job.job_id, tmp_path / "other", "--before=2")
+    await run_command(job, "backup", "create", directory)
+    await run_command(job, "job", "archive", job.job_id, directory, "--before=5")
+    # The previous backup has the first as a retained manifest, and the second as an archived one.
+    for version in 3, 2:
+        delete_manifest(version)
+        output = await run_command(job, "backup", "create", directory, expected_code=1)
+        assert re.findall(r"manifest of version (\d+)", output) == [str(version)]
+    await run_command(job, "backup", "create", directory)
+
+    delete_manifest(4)
+    await delete_job(job)
+    output = await run_command(job, "backup", "restore", directory, job.job_id, expected_code=1)
+    assert "is restored" in output and re.findall(r"manifest of version (\d+)", output) == ["4"]
 
 
 async def test_trainer_checks_the_chain_of_a_private_job(create_job, tmp_path):

@@ -29,6 +29,10 @@ class BackupFile(Struct, frozen=True):
     is_snapshot: bool = False
     # The manifests and models that the source no longer retains, and that are damaged here.
     damaged_blobs: list[BlobId] = []
+    # The archived manifests that are here, as inclusive ranges. Others may be in another archive.
+    archived_ranges: list[tuple[int, int]] = []
+    # The archived manifests that the previous backup had here, and that are now absent.
+    absent_manifests: list[BlobId] = []
     # Of the other fields. Releases up to 0.5.0 wrote none.
     checksum: str | None = None
 

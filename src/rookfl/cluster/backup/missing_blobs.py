@@ -2,11 +2,13 @@
 
 import asyncio
 import bisect
+import itertools
 from collections.abc import Collection, Sequence
 
 from msgspec import UNSET, structs
 
 from rookfl.cluster.backup.directories import BackupDirectory
+from rookfl.cluster.backup.files import BackupFile
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
@@ -119,6 +121,38 @@ def list_unretained_blobs(job: Job, versions: Sequence[VersionRecord]) -> list[B
         for record in versions
         for digest in record.permanent_digests
         if digest not in job.get_retained_digests(record)
+    ]
+
+
+def list_archived_manifests(job: Job, versions: Sequence[VersionRecord]) -> list[BlobId]:
+    return [
+        BlobId(job.job_id, record.version, record.manifest_digest)
+        for record in versions
+        if record.version < job.first_manifest_version
+    ]
+
+
+def list_stored_ranges(
+    manifests: Sequence[BlobId], stored_blobs: Collection[BlobId]
+) -> list[tuple[int, int]]:
+    runs = itertools.groupby(manifests, stored_blobs.__contains__)
+    stored_runs = (list(run) for is_stored, run in runs if is_stored)
+    return [(run[0].version, run[-1].version) for run in stored_runs]
+
+
+def list_absent_manifests(
+    saved: BackupFile, manifests: Sequence[BlobId], stored_blobs: Collection[BlobId]
+) -> list[BlobId]:
+    """Return those of `manifests` that were intact beside `saved`, and are not stored any more."""
+    retained_range = saved.job.first_manifest_version, saved.backup.versions[-1].version
+    ranges = retained_range, *saved.archived_ranges
+    reported_blobs = {*saved.missing_blobs, *saved.damaged_blobs}
+    return [
+        item
+        for item in manifests
+        if item not in stored_blobs
+        and item not in reported_blobs
+        and any(first <= item.version <= last for first, last in ranges)
     ]
 
 

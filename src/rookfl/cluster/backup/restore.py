@@ -25,6 +25,8 @@ from rookfl.cluster.backup.missing_blobs import (
     exclude_blobs,
     find_damaged_blobs,
     find_record,
+    list_absent_manifests,
+    list_archived_manifests,
     record_omissions,
     retain_last_version,
 )
@@ -132,12 +134,9 @@ async def restore_job(
     missing_blob_count = len(absent_blobs.intersection(list_retained_blobs(job)))
     omitted_blobs = intact_blobs.difference(list_retained_blobs(job))
     job = record_omissions(job, versions, absent_blobs | omitted_blobs)
-    archived_manifests = [
-        BlobId(job_id, record.version, record.manifest_digest)
-        for record in versions
-        if record.version < job.first_manifest_version
-    ]
+    archived_manifests = list_archived_manifests(job, versions)
     damaged_manifests = await find_damaged_blobs(directory, archived_manifests)
+    damaged_manifests += list_absent_manifests(source, archived_manifests, saved_blobs)
     await _map_concurrently(
         upload_blob, [b for b in list_retained_blobs(job) if b not in absent_blobs]
     )
@@ -288,8 +287,7 @@ def _plan_releases(
     except ReleaseError as error:
         raise ClusterError(str(error)) from error
     remaining = [describe_release(item) for item in list_remaining_releases(history) if item.model]
-    # A cluster that writes an earlier format cannot withdraw a remaining release.
-    if remaining and withdrawn_releases is None and job.is_upgraded:
+    if remaining and withdrawn_releases is None:
         raise ClusterError(
             f"some devices would get the remaining {' and '.join(remaining)}, which the lost "
             "cluster may have withdrawn; pass --withdraw-release with each release that it has "

@@ -22,6 +22,9 @@ from rookfl.cluster.backup.missing_blobs import (
     exclude_pruned_blobs,
     find_damaged_blobs,
     get_record,
+    list_absent_manifests,
+    list_archived_manifests,
+    list_stored_ranges,
     list_unretained_blobs,
     retain_last_version,
 )
@@ -167,7 +170,15 @@ async def _write_locked_backup(
     backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
     backup_file = BackupFile(2, backup, missing_blobs, list(evaluations), is_snapshot)
     damaged_blobs = await find_damaged_blobs(directory, list_unretained_blobs(job, versions))
-    return write_backup_file(directory, structs.replace(backup_file, damaged_blobs=damaged_blobs))
+    backup_file = structs.replace(backup_file, damaged_blobs=damaged_blobs)
+    if manifests := list_archived_manifests(job, versions):
+        stored_blobs = await asyncio.to_thread(directory.list_blobs, job.job_id)
+        backup_file = structs.replace(
+            backup_file,
+            archived_ranges=list_stored_ranges(manifests, stored_blobs),
+            absent_manifests=list_absent_manifests(saved, manifests, stored_blobs) if saved else [],
+        )
+    return write_backup_file(directory, backup_file)
 
 
 def _exclude_unneeded_blobs(job: Job, versions: list[VersionRecord], blob_ids: set[BlobId]) -> Job:
