@@ -238,7 +238,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [installed-apps-overstate-changes-below-range](bugs/installed-apps-overstate-changes-below-range.md): Apps of 0.6.0 can mislead a secure guard if a locale has values on both sides of the minimum
 - [int8-copy-biases-converged-model](bugs/int8-copy-biases-converged-model.md): The int8 copy biases a converged regression
-- [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
@@ -255,8 +254,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
 - [uploaded-model-has-no-lineage](bugs/uploaded-model-has-no-lineage.md): A private job releases a non-private model that was exported and uploaded
-- [volume-reverted-within-one-counter-interval](bugs/volume-reverted-within-one-counter-interval.md): A volume that is reverted by less than half a second is trusted
-- [withdrawal-serves-unscored-release](bugs/withdrawal-serves-unscored-release.md): A withdrawal serves a gated model to devices that its gate omitted
 
 ## Limits
 
@@ -292,6 +289,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [averaged-tensor-precision](bugs/averaged-tensor-precision.md): Averaged tensors did not get the weighted mean delta
 - [averaged-tensors-hide-noise](bugs/averaged-tensors-hide-noise.md): Large averaged tensors hid noise from the density test
 - [backup-aborts-concurrent-archive](bugs/backup-aborts-concurrent-archive.md): A backup made a concurrent archive fail
+- [backup-ignores-absent-archive](bugs/backup-ignores-absent-archive.md): `backup create` and `restore` exited with 0 after an archived manifest had disappeared
 - [backup-ignores-damaged-archive](bugs/backup-ignores-damaged-archive.md): `backup create` and `restore` exited with 0 beside a damaged archived manifest
 - [backup-misses-released-version](bugs/backup-misses-released-version.md): A backup could hold a release without its model
 - [backup-of-restored-job-erases-later-release](bugs/backup-of-restored-job-erases-later-release.md): The backup of a restored job erased a later release
@@ -379,6 +377,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
 - [dither-corrupts-large-counter](bugs/dither-corrupts-large-counter.md): A secure job added noise to a large counter
 - [documents-contradict-each-other](bugs/documents-contradict-each-other.md): The documents contradicted each other
+- [earlier-backup-serves-withdrawn-remaining-release](bugs/earlier-backup-serves-withdrawn-remaining-release.md): A backup of 0.6.0 brought back a remaining release that was withdrawn after the upgrade
 - [early-check-names-damaged-version](bugs/early-check-names-damaged-version.md): A check that ends early lets a damaged version become the last good one
 - [early-evaluation-is-not-charged](bugs/early-evaluation-is-not-charged.md): A private job stated epsilon 0 after a noised evaluation
 - [early-false-scores-form-a-group](bugs/early-false-scores-form-a-group.md): Ten false scores that arrived first could pause a healthy job
@@ -489,6 +488,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-drops-raw-torch-tensors](bugs/keras-drops-raw-torch-tensors.md): The Keras adapter omitted PyTorch tensors that have no Keras variable
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
 - [keras-omits-untracked-state](bugs/keras-omits-untracked-state.md): The Keras adapter omitted unbuilt layers and PyTorch modules in lists
+- [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
 - [key-holders-are-not-scraped](bugs/key-holders-are-not-scraped.md): The Prometheus configuration omitted the key holders
 - [kotlin-deleted-release-lowers-number](bugs/kotlin-deleted-release-lowers-number.md): Kotlin returned release 0 for a deleted release of 0.5.0
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
@@ -819,6 +819,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [version-page-with-gap](bugs/version-page-with-gap.md): A page of version records could be stored with a gap
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 - [vocabulary-remaps-wrong-tensors](bugs/vocabulary-remaps-wrong-tensors.md): The default choice of a vocabulary's tensors permuted features, and skipped a padded embedding
+- [volume-reverted-within-one-counter-interval](bugs/volume-reverted-within-one-counter-interval.md): A volume that was reverted by less than half a second was trusted
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
 - [wall-clock-orders-releases](bugs/wall-clock-orders-releases.md): A wrong wall clock keeps a successor job's release from every phone
 - [webhook-omits-skipped-withdrawal](bugs/webhook-omits-skipped-withdrawal.md): The webhook omitted the releases that a withdrawal skips
@@ -836,6 +837,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [withdrawal-serves-flagged-arm](bugs/withdrawal-serves-flagged-arm.md): A withdrawal returned phones to a stopped arm's flagged model
 - [withdrawal-serves-flagged-release](bugs/withdrawal-serves-flagged-release.md): A withdrawal returns some apps to a flagged version
 - [withdrawal-serves-same-bytes-with-controls](bugs/withdrawal-serves-same-bytes-with-controls.md): A withdrawal serves the withdrawn bytes if one copy has control variates
+- [withdrawal-serves-unscored-release](bugs/withdrawal-serves-unscored-release.md): A withdrawal served a gated model to devices that its gate omitted
 - [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
 - [wrong-wall-clock-drops-webhook-events](bugs/wrong-wall-clock-drops-webhook-events.md): A wrong wall clock dropped webhook events without an attempt
 - [young-model-accepts-weights](bugs/young-model-accepts-weights.md): A young model accepted the uploaded weights of a new app version

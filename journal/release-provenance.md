@@ -43,8 +43,8 @@ from that one without it.
 | The sums of epsilon and delta, and the last model without `[privacy]` and without `[secure_aggregation]` | Chosen. A lineage is a chain, so the last such model identifies all unprotected data. |
 
 A job may serve a model whose last unprotected ancestor is its own, and whose sums are within its budget plus its source's. An
-override was not built: the job would then state a guarantee that its release lacks. An uploaded file has no provenance, so an
-export and upload still launders a model. Successive releases from several jobs compose, which nothing sums yet.
+override was not built: the job would then state a guarantee that its release lacks. An uploaded file has provenance only if
+[it is a retained version](bugs/uploaded-model-has-no-lineage.md). Successive releases from several jobs compose, which nothing sums yet.
 
 The cost is in the job record. In MessagePack, 16 releases took 3,683 bytes. They now take 9,235 in a plain job with gates, and 4,851 in
 a private secure job. Every round transition writes them, until releases get a record of their own.

@@ -29,6 +29,7 @@ from rookfl.coordinator.api.settings_checks import (
     refuse_stopped_job,
 )
 from rookfl.coordinator.api.sources import check_live_settings
+from rookfl.coordinator.api.uploads import find_upload_provenance
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.outbox import enqueue_events
@@ -114,6 +115,10 @@ class JobCommands:
         if job_id not in snapshot.jobs:
             model_size = publication.record.model_size
             tombstone, expected = await self.check_creation(job_id, config, model_size)
+            if provenance is None and not config.query:
+                content = await asyncio.to_thread(encode_tensors, model, metadata or {})
+                versions = self._replicator.versions
+                provenance = await find_upload_provenance(versions, snapshot.jobs, content)
             now = self._view.clock.get_time()
             record = transitions.set_publication_time(
                 publication.record, self._view.get_unix_time()

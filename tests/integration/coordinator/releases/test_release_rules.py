@@ -2,13 +2,17 @@
 
 import asyncio
 import json
+import secrets
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
 from msgspec import UNSET, structs
 
 from rookfl.client import AsyncDeviceClient, Gate, RefusalError
+from rookfl.cluster.backup.directories import open_directory
+from rookfl.cluster.backup.files import write_backup_file
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.config import SourceConfig, TargetingConfig
@@ -180,6 +184,27 @@ async def test_restore_serves_a_remaining_release_only_if_told_to(create_job, tm
             await delete_job(job)
 
 
+async def test_backup_of_format_6_serves_a_remaining_release_only_if_told_to(create_job, tmp_path):
+    """The lost cluster may have been upgraded since, and then have withdrawn that release."""
+    job = await create_job(1, 1)
+    await publish_version(job)
+    await release_model(job, job, 1)
+    await job.operator.update_config(job.job_id, {"targeting": {"min_app_version": "3"}})
+    await release_model(job, job, 0)
+    saved = await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    config = structs.replace(saved.job.config, format_version=6)
+    record = records.encode_record(structs.replace(saved.job, config=config))
+    saved = structs.replace(saved, backup=structs.replace(saved.backup, job_record=record))
+    assert not write_backup_file(open_directory(tmp_path), saved).job.is_upgraded
+
+    restore = partial(restore_job, job.operator, job.job_id, tmp_path, served_release=2)
+    with pytest.raises(ClusterError, match=r"remaining release 1 .* --withdraw-release"):
+        await restore()
+    await restore(withdrawn_releases=[1])
+    assert (await create_client(job, app_version="2").get_release()).model is None
+
+
 async def test_unreadable_job_prevents_no_withdrawal(create_cluster, transport):
     cluster = create_cluster(coordinator_count=1, aggregator_count=2)
     job, source = Job(cluster, transport), Job(cluster, transport)
@@ -334,15 +359,41 @@ async def test_own_release_omits_only_devices_that_declare_other_values(create_j
     reply.assert_refusal(400, "invalid_request", "locale")
 
 
-@mark_known_bug("uploaded-model-has-no-lineage")
-async def test_private_job_serves_no_upload_of_a_non_private_version(create_job):
-    plain, private = await create_job(1, 1), await create_job(1, 1, **create_privacy())
+async def export_trained_model(create_job):
+    """The tests share a cluster, so the model has values that no other job starts from."""
+    plain = await create_job(1, 1, {"a": [secrets.randbelow(2**20), 0], "b": [0]})
     await publish_version(plain)
-    content = await plain.operator.get_model(plain.job_id, 1)
+    return plain, await plain.operator.get_model(plain.job_id, 1)
+
+
+async def test_private_job_serves_no_upload_of_a_non_private_version(create_job):
+    plain, content = await export_trained_model(create_job)
+    private = await create_job(1, 1, **create_privacy())
     copy = await create_job(1, 1, content, **create_privacy())
     original_record = await plain.operator.get_version(plain.job_id, 1)
     copied_record = await copy.operator.get_version(copy.job_id, 0)
     assert copied_record.model_digest == original_record.model_digest
 
+    with pytest.raises(RefusalError, match=f"version 1 of job '{plain.job_id}' was trained"):
+        await release_model(private, copy, 0)
+    # Both jobs start from that model, so the release adds no unprotected data.
+    await delete_job(plain)
+    second_copy = await create_job(1, 1, content, **create_privacy())
+    assert (await release_model(copy, second_copy, 0)).provenance.last_non_private.version == 1
+
+
+async def test_upload_of_an_initial_model_has_no_lineage_after_a_rollback(create_job):
+    plain, _ = await export_trained_model(create_job)
+    await plain.operator.roll_back_job(plain.job_id, 0)
+    content = await plain.operator.get_model(plain.job_id, 0)
+    private, copy = [await create_job(1, 1, *x, **create_privacy()) for x in ((), (content,))]
+    assert (await release_model(private, copy, 0)).provenance.last_non_private is None
+
+
+@mark_known_bug("uploaded-model-has-no-lineage")
+async def test_private_job_serves_no_upload_of_a_deleted_non_private_job(create_job):
+    plain, content = await export_trained_model(create_job)
+    await delete_job(plain)
+    private, copy = [await create_job(1, 1, *x, **create_privacy()) for x in ((), (content,))]
     with expect_bug(), pytest.raises(RefusalError):
         await release_model(private, copy, 0)
