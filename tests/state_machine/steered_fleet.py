@@ -10,6 +10,7 @@ import msgspec
 from msgspec import structs
 
 from rookfl.aggregator.uploads.handler import Upload
+from rookfl.auth.tickets import parse_retired_ticket
 from rookfl.core.devices.readiness import ReadyReport
 from rookfl.protocol.device import (
     SCORES_UPDATE_ID,
@@ -83,6 +84,8 @@ class LeavingFleet(SteeredFleet):
     def __init__(self, environment, work_seconds):
         super().__init__(environment, work_seconds, slow_prefetch_seconds=2.0)
         self.assignment_counts = Counter()
+        # By check ID.
+        self.scorer_counts = Counter()
         self.metrics = {"loss": 2.0}
 
     async def run_phones(self, name, delay_seconds):
@@ -104,6 +107,8 @@ class LeavingFleet(SteeredFleet):
             if isinstance(reply, Invitation | Rejection):
                 await asyncio.sleep(reply.retry.max_seconds)
         self.assignment_counts["scoring" if reply.evaluated_models else "training"] += 1
+        if claims := parse_retired_ticket([], reply.ticket).scoring:
+            self.scorer_counts[claims.check_id] += 1
         await asyncio.sleep(self.work_seconds)
         service = self.environment.hosts[reply.update_url.split("/")[0]].service
         ticket = await service.updates.check_ticket(JOB_ID, reply.round_id, device_id, reply.ticket)

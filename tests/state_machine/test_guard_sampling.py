@@ -24,10 +24,12 @@ def test_checks_of_a_rise_do_not_take_a_sample_per_aggregator():
         scorer_counts = []
         for version in range(5, 16):
             job = await fleet.wait_for_version(version)
-            scorer_counts.append(fleet.assignment_counts["scoring"])
+            scorer_counts.append(fleet.scorer_counts.copy())
         assert job.guard.references["all"].version > 4
         increases = [after - before for before, after in itertools.pairwise(scorer_counts)]
-        assert max(increases) <= 2 * COHORT_SIZE
+        # One check can end and the next begin between two versions.
+        assert max(count for counts in increases for count in counts.values()) <= 2 * COHORT_SIZE
+        assert fleet.scorer_counts.total() <= 8 * COHORT_SIZE
 
     run_scenario(check_cluster)
 

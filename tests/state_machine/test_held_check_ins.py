@@ -89,6 +89,7 @@ def run_fleet(check_fleet):
 def test_member_gets_only_its_invitation_and_its_assignment():
     async def check_fleet(fleet):
         await fleet.wait_for_version(6)
+        await fleet.wait_until(lambda _: len(fleet.assignment_delays) == 7 * COHORT_SIZE)
         counts = fleet.reply_counts
         assert counts[Invitation] == len(fleet.assignment_delays) + COHORT_SIZE * len(
             fleet.job.invited_rounds

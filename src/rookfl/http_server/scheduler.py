@@ -1,8 +1,9 @@
-"""Gives a bounded number of ready sockets a turn per loop iteration, from one of two queues.
+"""Gives a bounded number of ready sockets a turn per loop iteration, from one of three queues.
 
 The event loop would serve every ready socket before anything else. With thousands of transfers
 that delays heartbeats and commits by seconds, and the node is declared dead. With a single queue,
 a check-in would wait behind every transfer, and a burst of check-ins would stall the transfers.
+The sockets for which an open round waits go before both (journal/opening-order.md).
 
 A server with frequent events polls on a timer, since a wake-up for one event costs about as much
 as serving it (journal/event-batching.md).
@@ -15,10 +16,13 @@ from collections.abc import Callable
 
 # While both queues are busy, transfers get this many times the time of requests.
 _TRANSFER_WEIGHT = 2
+# While it is busy, the urgent queue gets this many times the time of the other two together.
+_URGENT_WEIGHT = 6
 # A pause of the process is charged to one queue, which must not lose its turns for long.
 _MAX_BALANCE_SECONDS = 0.05
 # Requests go first during a short peak of transfers, which the sockets' buffers absorb.
 _REQUEST_CREDIT_SECONDS = 1.0
+_URGENT_CREDIT_SECONDS = 0.25
 _MIN_LONG_BATCH_SECONDS = 0.002
 _MAX_IDLE_ITERATION_SECONDS = 0.00006
 # A task that passes a result on needs a few short iterations.
@@ -63,14 +67,18 @@ class ReadyQueue:
 
 
 class Scheduler:
-    """`transfers` has the sockets that move a long body, and `requests` all others."""
+    """Of the sockets outside `urgent`, `transfers` has those that move a long body."""
 
     def __init__(self, serves_first_contacts: bool = False) -> None:
         self._serves_first_contacts = serves_first_contacts
         self.requests = ReadyQueue(16, _TRANSFER_WEIGHT)
         self.transfers = ReadyQueue(4, -1)
+        self.urgent = ReadyQueue(8, 0)
+        self._queues = self.requests, self.transfers, self.urgent
         # Positive if requests have had more than their share of the time.
         self._balance_seconds = 0.0
+        # The same for the urgent queue, against the other two.
+        self._urgent_balance_seconds = 0.0
         self._is_serving = False
         self._started_at = 0.0
         # The next poll, or None while the event loop watches the queues.
@@ -84,20 +92,20 @@ class Scheduler:
         if self._poll_handle:
             self._poll_handle.cancel()
         self._remove_readers()
-        self.requests.epoll.close()
-        self.transfers.epoll.close()
+        for queue in self._queues:
+            queue.epoll.close()
 
     def _add_readers(self) -> None:
         self._poll_handle = None
-        for queue in (self.requests, self.transfers):
+        for queue in self._queues:
             self._loop.add_reader(queue.epoll, self._handle_readable_queue)
 
     def _remove_readers(self) -> None:
-        for queue in (self.requests, self.transfers):
+        for queue in self._queues:
             self._loop.remove_reader(queue.epoll)
 
     def _has_many_sockets(self) -> bool:
-        count = len(self.requests.handlers) + len(self.transfers.handlers)
+        count = sum(len(queue.handlers) for queue in self._queues)
         if self._has_only_first_contacts():
             return count >= _MIN_FIRST_CONTACT_SOCKET_COUNT
         return count >= MIN_POLLED_SOCKET_COUNT
@@ -127,14 +135,16 @@ class Scheduler:
 
     def _dispatch_events(self) -> bool:
         """Start a batch, and return whether any socket was ready."""
-        queue, other_queue = self.requests, self.transfers
+        queues = [self.requests, self.transfers]
         if self._balance_seconds > 0:
-            queue, other_queue = other_queue, queue
-        if not (ready := queue.poll_events()):
-            if queue is self.transfers:
+            queues.reverse()
+        queues.insert(len(queues) if self._urgent_balance_seconds > 0 else 0, self.urgent)
+        for queue in queues:
+            if ready := queue.poll_events():
+                break
+            if queue is self.transfers and self._balance_seconds > 0:
                 self._balance_seconds = -_REQUEST_CREDIT_SECONDS
-            queue, ready = other_queue, other_queue.poll_events()
-        if not ready:
+        else:
             return False
         self._is_serving, self._started_at = True, time.perf_counter()
         for descriptor, events in ready:
@@ -150,6 +160,9 @@ class Scheduler:
         cost_seconds = queue.cost_factor * elapsed_seconds
         balance_seconds = min(self._balance_seconds + cost_seconds, _MAX_BALANCE_SECONDS)
         self._balance_seconds = max(balance_seconds, -_REQUEST_CREDIT_SECONDS)
+        cost_seconds = elapsed_seconds * (1 if queue is self.urgent else -_URGENT_WEIGHT)
+        balance_seconds = min(self._urgent_balance_seconds + cost_seconds, _MAX_BALANCE_SECONDS)
+        self._urgent_balance_seconds = max(balance_seconds, -_URGENT_CREDIT_SECONDS)
         if elapsed_seconds > _MIN_LONG_BATCH_SECONDS:
             self._loop.call_soon(self._yield_to_tasks, now, now + elapsed_seconds, 0)
         else:

@@ -127,7 +127,8 @@ class Stream:
         self.is_idle = not self._is_between_requests
         self._is_between_requests = True
         self._active_at = self._loop.time()
-        self._select_queue(self._scheduler.requests)
+        if not self._is_urgent():
+            self._select_queue(self._scheduler.requests)
         self._set_low_watermark(1)
         has_input = self.pending or self._has_buffered_input()
         await self._wait_for_events(select.EPOLLOUT if has_input else select.EPOLLIN)
@@ -141,10 +142,15 @@ class Stream:
 
     def start_transfer(self) -> None:
         """Take turns with the long bodies, until the next request."""
-        if self._queue is not self._scheduler.transfers:
+        if self._queue is self._scheduler.requests:
             self._select_queue(self._scheduler.transfers)
             # The current turn is charged to the other queue, so it ends here.
             self._moved_size = self._turn_size
+
+    def set_urgency(self, is_urgent: bool) -> None:
+        """Enter or leave the urgent queue, for this request and the following ones."""
+        if is_urgent != self._is_urgent():
+            self._select_queue(self._scheduler.urgent if is_urgent else self._scheduler.requests)
 
     async def receive_pending(self) -> None:
         """Append at least one byte to `pending`."""
@@ -207,6 +213,9 @@ class Stream:
         self.has_sent_keepalive = False
         set_acknowledgment_timeout(self._connection)
         await self.send(b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), bytes(body)))
+
+    def _is_urgent(self) -> bool:
+        return self._queue is self._scheduler.urgent
 
     def _is_client_silent(self, now: float) -> bool:
         """Ask the kernel, because a slow client also takes seconds to complete a batch."""

@@ -377,6 +377,45 @@ async def test_requests_go_first_for_half_a_second_after_transfers_were_idle(mon
     assert turns[500:].count("transfers") == pytest.approx(1000, abs=5)
 
 
+async def test_urgent_queue_goes_first_and_leaves_the_others_a_seventh(monkeypatch):
+    turns = []
+    monkeypatch.setattr(time, "perf_counter", lambda: len(turns) / 1000)
+
+    with contextlib.ExitStack() as stack:
+        scheduler = stack.enter_context(contextlib.closing(Scheduler()))
+        for names, turn_count in [(["requests", "transfers"], 100), (["urgent"], 2500)]:
+            for name in names:
+                connection, _ = map(stack.enter_context, socket.socketpair())
+                getattr(scheduler, name).add_socket(
+                    connection.fileno(), select.EPOLLOUT, lambda _, n=name: turns.append(n)
+                )
+            while len(turns) < turn_count:  # noqa: ASYNC110 (each iteration gives one turn)
+                await asyncio.sleep(0)
+    assert set(turns[102:340]) == {"urgent"}
+    counts = [turns[400:].count(name) for name in ("urgent", "transfers", "requests")]
+    assert counts == pytest.approx([1800, 200, 100], abs=5)
+
+
+@pytest.mark.parametrize("use_tls", [False, True])
+async def test_urgent_connection_overtakes_the_others_until_it_leaves_that_queue(use_tls):
+    paths = []
+
+    async def record_request(request):
+        paths.append(request.path)
+        request.connection.stream.set_urgency(request.path == "/assign")
+        return Response(HTTPStatus.OK, {}, bytes(2**20 if request.path == "/assign" else 0))
+
+    async with start_server(record_request, use_tls) as server:
+        *others, member = [await server.connect() for _ in range(60)]
+        await asyncio.gather(*(send_request(client, "/other") for client in others))
+        await send_request(member, "/assign")
+        for is_urgent in (True, False):
+            paths.clear()
+            requests = [send_request(client, "/other") for client in others]
+            await asyncio.gather(*requests, send_request(member, "/member"))
+            assert (paths.index("/member") < 20) == is_urgent
+
+
 @pytest.mark.parametrize("has_backlog", [False, True])
 async def test_only_consecutive_downloads_leave_a_backlogged_request_queue(has_backlog):
     transfer_flags = []

@@ -109,6 +109,21 @@ def estimate_prefetch_size(
     return size + (downloads.estimate_catch_up_size(job.latest.model_size) if lead > 1 else 0)
 
 
+def estimate_prefetch_slack(job: Job, round_: Round, request: CheckIn) -> float:
+    """Return the latest age of the open round at which the member's prefetch could start."""
+    speed: float = downloads.MIN_CLASS_SPEEDS[request.link_class]
+    if request.ready:
+        speed = request.ready.download_bytes_per_second
+    if not (speed and job.ended_rounds):
+        return 0.0
+    size = job.latest.model_size
+    if uses_differences(job, round_, request):
+        # The estimate is half of a catch-up's bytes. No preview exceeds the int8 copy.
+        catch_up_size = 2 * downloads.estimate_catch_up_size(size)
+        size = catch_up_size if request.prefetched_digest else size // 4
+    return _count_earlier_rounds(job, round_) * pipeline.estimate_round_seconds(job) - size / speed
+
+
 def _needs_near_preview(job: Job, request: CheckIn) -> bool:
     """No speed is measured yet. A member whose `link_class` is too high catches up later."""
     speed = downloads.MIN_CLASS_SPEEDS[request.link_class]

@@ -26,6 +26,7 @@ from rookfl.aggregator.checkin.masking_support import (
     get_assignment_time,
     restrict_check_in,
 )
+from rookfl.aggregator.checkin.opening_order import OpeningOrder
 from rookfl.aggregator.checkin.pacing import CheckInPacer, compute_rate_tag
 from rookfl.aggregator.checkin.replies import MemberReplies, describe_invitation, has_prefetched
 from rookfl.aggregator.checkin.selection import CandidateService, Route
@@ -93,6 +94,7 @@ class CheckInService:
         self._models = models
         self._earlier_sums = EarlierSums(view, caches)
         self._replies = MemberReplies(view, caches, models, arrivals)
+        self._opening_order = OpeningOrder(view, caches, models.differences)
         self.scoring = ScoringService(view, caches, models)
         self.redirector = DeviceRedirector(view)
         self._holds = HoldTimeouts(view)
@@ -416,9 +418,11 @@ class CheckInService:
             await invited.wait_for_release(
                 pseudonym, is_catch_up_useful(job, round_, request), hold
             )
+            await self._opening_order.wait_for_assignment(job.job_id, round_.round_id, request)
             return None
         if status is None:
             return Pending()
+        await self._opening_order.wait_for_prefetch(job, round_, request)
         reply = await self._replies.create_invitation(job, membership, request, transaction_count)
         if reply.prefetch and not status.has_prefetched:
             size = estimate_prefetch_size(job, round_, request, reply.prefetch)

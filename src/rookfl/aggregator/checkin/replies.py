@@ -10,6 +10,7 @@ from rookfl.aggregator.checkin.downloads import (
     is_catch_up_useful,
     uses_differences,
 )
+from rookfl.aggregator.checkin.opening_order import count_shard_members
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.aggregator.urls import format_update_url
@@ -102,8 +103,8 @@ class MemberReplies:
             Member(stratum, request.can_prefetch, request.ready),
         )
         work_seconds = budget.estimate_seconds(context.config, member)
-        heads = self._view.snapshot.shard_heads.get(job.job_id, ())
-        seconds = budget.get_start_seconds(work_seconds, round_.invited_count / max(1, len(heads)))
+        member_count = count_shard_members(self._view.snapshot, job.job_id, round_)
+        seconds = budget.get_start_seconds(work_seconds, member_count)
         if (delay_seconds := round_.opened_at + seconds - self._view.clock.get_time()) > 0:
             await asyncio.sleep(delay_seconds)
         snapshot = await self._view.read_since(transaction_count)

@@ -67,6 +67,7 @@ class CheckInRoutes:
             check_in = msgspec.structs.replace(check_in, hold_seconds=0.0)
             reply = await service.check_in(job_id, device_id, check_in)
         self._counters.check_in_counts[type(reply)] += 1
+        request.connection.stream.set_urgency(isinstance(reply, device.Assignment))
         if not isinstance(reply, device.Rejection):
             request.connection.prioritize_client()
         if isinstance(reply, device.Assignment | device.Invitation):

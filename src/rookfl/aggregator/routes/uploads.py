@@ -69,6 +69,7 @@ class UploadRoutes:
         url_round_id = parse_integer(round_id, "the round ID")
         text = get_header(request, device.TICKET_HEADER)
         ticket = await self._updates.verify_device_ticket(job_id, device_id, text)
+        request.connection.stream.set_urgency(True)
         update_id = get_header(request, device.UPDATE_ID_HEADER)
         if not _UPDATE_ID_PATTERN.fullmatch(update_id):
             message = f"{device.UPDATE_ID_HEADER} must be 32 lowercase hexadecimal digits"
