@@ -142,6 +142,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [data-path](data-path.md): Data path: our own HTTP server on non-blocking sockets
 - [request-cost](request-cost.md): Request cost: one timer, no cycles, collections by time
 - [server-cpu](server-cpu.md): The cost of each connection, request and byte
+- [opening-order](opening-order.md): An open round's devices go before the next cohorts
 - [held-responses](held-responses.md): One held response instead of polling
 - [selectors](selectors.md): Selectors: aggregators that work for no job
 - [event-batching](event-batching.md): The device listener polls on a timer

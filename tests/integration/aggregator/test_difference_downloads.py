@@ -103,6 +103,8 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
     third = await invite_cohort(job, "third")
 
     async def report_first_version(phone, speed):
+        # An aggregator trusts a report only from a member that it has told its round.
+        await wait_for_reply(job, phone, Invitation, encodings=ENCODINGS)
         fields = {
             "encodings": ENCODINGS,
             "ready": {"download_bytes_per_second": speed},
