@@ -275,11 +275,17 @@ def _create_noise_alert(
     measured: GroupCounts,
     undecided: Mapping[str, tuple[float, str]],
 ) -> UnconfirmedAlert | None:
-    group = max(filter(measured.__contains__, undecided), key=undecided.__getitem__, default=None)
-    if group is None or undecided[group][0] <= _MAX_UNDECIDED_SHARE:
+    """Of the groups beyond `_MAX_UNDECIDED_SHARE`, name the one with the worst count."""
+    candidates = [
+        (measured[group][metric].net_share, group, metric)
+        for group, (max_share, metric) in undecided.items()
+        if group in measured and max_share > _MAX_UNDECIDED_SHARE
+    ]
+    if not candidates:
         return None
+    _, group, metric = max(candidates)
     cause = (
-        f"the key holders' noise could hide a much worse {undecided[group][1]} on over "
+        f"the key holders' noise could hide a much worse {metric} on over "
         f"{_MAX_UNDECIDED_SHARE:.0%} of a locale's devices; raise cohort_size"
     )
     return UnconfirmedAlert("", group, reference_version, check.candidate_version, cause)
