@@ -66,6 +66,9 @@ of the new database, so servers can neither replay one from before the loss, nor
 
 A false page only adds refusals: lists are united, and a job ID with two budgets gets none.
 
+The first version had pages of 4 MiB, and ran `np.unique` on every list inside the transaction. On busy cores that held the database for over 5 s, and another request failed with "database is locked".
+Pages now have 1 MiB, and only lists that differ are united.
+
 ## What remains
 
 - Without `job_budgets`, servers can use another job ID, with any noise or none.

@@ -124,8 +124,11 @@ def merge_list(
         "WHERE job_id = ? AND series_name = ? AND sum_index = ?",
         key,
     ).fetchone() or (b"",)
-    merged = np.unique(np.frombuffer(stored_tags + tags, _TAG_DTYPE))
-    database.execute("REPLACE INTO noised_lists VALUES (?, ?, ?, ?)", (*key, merged.tobytes()))
+    if stored_tags and stored_tags == tags:
+        return
+    if stored_tags:
+        tags = np.unique(np.frombuffer(stored_tags + tags, _TAG_DTYPE)).tobytes()
+    database.execute("REPLACE INTO noised_lists VALUES (?, ?, ?, ?)", (*key, tags))
 
 
 def _get_expired_index(noise: NoisePlan) -> int:

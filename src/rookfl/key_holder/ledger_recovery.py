@@ -30,8 +30,8 @@ from rookfl.node.key_holders.messages import (
 from rookfl.system.serialization.hashing import hash_parts
 
 _FIRST_KEY = "", "", -1
-# The last list of a page may exceed it.
-_PAGE_SIZE = MAX_LEDGER_PAGE_SIZE // 2
+# A page is one transaction, for which endorsements wait. Its last list may exceed this size.
+_PAGE_SIZE = MAX_LEDGER_PAGE_SIZE // 8
 _MAX_ROW_COUNT = 1000
 _NONCE_SIZE = 12
 

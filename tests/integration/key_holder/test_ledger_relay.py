@@ -12,10 +12,11 @@ from rookfl.key_holder.ledger_recovery import LedgerRow, PageContent
 from rookfl.node.key_holders.client import AttemptLostError, open_key_holder_client
 from rookfl.protocol.errors import UnavailableError
 from testkit.key_holders import HolderCluster
+from testkit.waiting import poll_until
 
 BUDGET = NoiseBudget({"a": NoiseSeries(99, 99, 1.0)})
-# The lists have 10 MiB, which is more than one page.
-LIST_COUNT, DEVICE_COUNT = 20, 65_536
+# The lists have 3 MiB, which is three pages.
+LIST_COUNT, DEVICE_COUNT = 6, 65_536
 
 
 def open_counts(cluster, index):
@@ -45,7 +46,16 @@ async def test_attempt_waits_for_two_ledgers_of_several_pages(tmp_path):
             await asyncio.to_thread(cluster.start_node, names[2])
             await asyncio.to_thread(cluster.wait_until_ready, names[:3])
 
-            created = await client.create_attempt_keys(*arguments, noise)
+            async def try_create_keys():
+                # As for the leader, a busy holder only delays the attempt.
+                try:
+                    return await client.create_attempt_keys(*arguments, noise)
+                except AttemptLostError:
+                    raise
+                except UnavailableError:
+                    return None
+
+            created = await poll_until(try_create_keys, bool)
 
     assert [key.holder_index for key in created.keys] == [0, 1, 2]
     last_index, participants = open_counts(cluster, 0).read_budget("job", created.noise)

@@ -356,6 +356,17 @@ def test_ledger_with_another_budget_cannot_replace_the_true_one(holders, peer_in
         holders.open_attempt(false_noise, indices=[0])
 
 
+def test_different_lists_with_one_index_are_united(holders):
+    noise, attempt = plan_noise(1), Attempt("job", 9, 9, "model")
+    for index in 1, 2:
+        counts = EndorsementCounts(holders.get_path(index))
+        count = counts.read_count(attempt)
+        assert counts.increment_count(attempt, count, ["m"], ["both", f"d{index}"], noise)
+        holders.copy_ledger(0, index)
+    _, participants = EndorsementCounts(holders.get_path(0)).read_budget("job", plan_noise(2))
+    assert len(participants.sorted_tags) == 3
+
+
 @pytest.mark.parametrize("is_copy", [True, False])
 def test_copied_database_needs_the_ledgers_and_an_upgraded_one_does_not(holders, tmp_path, is_copy):
     holders.read_noise(plan_noise(1))
