@@ -73,6 +73,31 @@ def test_assignments_wait_briefly_for_the_differences(monkeypatch, delay_seconds
     run_fleet(check_fleet, device_count=5 * COHORT_SIZE)
 
 
+def test_receipts_of_the_last_round_follow_the_assignments(monkeypatch):
+    monkeypatch.setattr(DifferenceService, "prepare_files", lambda *_: asyncio.sleep(0.3))
+    monkeypatch.setattr(budgets.RoundBudget, "get_start_seconds", lambda *_: 0.0)
+
+    async def check_fleet(fleet):
+        job = await fleet.wait_until(lambda job: job.ended_rounds and job.active_round)
+        await asyncio.sleep(1)
+        order = fleet.environment.get_hosts("aggregator")[0].service.check_ins.opening_order
+        round_id, names = job.active_round.round_id, []
+
+        async def record_name(name, wait):
+            await wait
+            names.append(name)
+
+        request = CheckIn(ready=REPORT)
+        await asyncio.gather(
+            record_name("last receipt", order.wait_for_receipt(JOB_ID, round_id - 1)),
+            record_name("assignment", order.wait_for_assignment(JOB_ID, round_id, request)),
+            record_name("open receipt", order.wait_for_receipt(JOB_ID, round_id)),
+        )
+        assert names == ["open receipt", "assignment", "last receipt"]
+
+    run_fleet(check_fleet)
+
+
 def test_prefetch_waits_for_the_open_rounds_downloads_if_its_link_has_time(monkeypatch):
     replies = record_replies(monkeypatch)
     monkeypatch.setattr(budgets.RoundBudget, "get_start_seconds", lambda *_: 1.5)

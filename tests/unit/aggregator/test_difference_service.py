@@ -18,6 +18,7 @@ from rookfl.aggregator.downloads.derivation import FAR, NEAR, VARIANTS, DerivedB
 from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import transitions
 from rookfl.node.peers.decoding import decode_request
 from rookfl.node.peers.downloads import MeasureRoundTrip
@@ -175,21 +176,26 @@ async def test_copy_of_a_staged_version_is_served_only_encrypted_until_its_publi
     assert list(map(len, contents)) == [file.size, file.difference.size]
 
 
-async def test_differences_from_the_last_cohorts_previews_are_prepared(derivation_counts):
-    cluster, previews = FakeCluster(), []
+async def test_differences_from_the_next_cohorts_previews_are_prepared(derivation_counts):
+    cluster, files = FakeCluster(), []
     service = cluster.service
     for _ in range(3):
         cluster.publish_version()
         await service.prepare_previews(cluster.job)
-        file = await service.describe_copy(cluster.job, FAR, None)
-        previews.append(await service.find_copy(cluster.job, file.digest))
-    service.record_base(cluster.job, previews[0])
+        files.append(await service.describe_copy(cluster.job, FAR, None))
+    previews = [await service.find_copy(cluster.job, file.digest) for file in files]
+    invited_rounds = tuple(Round(round_id, Phase.INVITED, 0) for round_id in (5, 6))
+    cluster.job = structs.replace(cluster.job, invited_rounds=invited_rounds)
+    for round_id, digest in [(5, files[1].digest), (5, "unknown"), (6, files[2].digest)]:
+        service.record_base(cluster.job, round_id, digest)
     await service.prepare_files(cluster.stage_version())
     cluster.publish_version()
     derivation_count = derivation_counts.total()
     for kind in VARIANTS:
         assert (await service.describe_copy(cluster.job, kind, previews[1])).difference
     assert derivation_counts.total() == derivation_count
+    await service.describe_copy(cluster.job, VARIANTS[0], previews[2])
+    assert derivation_counts.total() == derivation_count + 1
 
 
 @pytest.mark.parametrize("aggregator_count", [2, 7])

@@ -44,7 +44,6 @@ class MemberDownloads:
     ) -> ModelVersion | None:
         """Return the copy that the member trains in a round on `job.latest`."""
         base = await self._find_base(job, pseudonym, request)
-        self._differences.record_base(job, base)
         return await self._differences.describe_copy(job, _select_variant(pseudonym), base)
 
     async def describe_prefetch(

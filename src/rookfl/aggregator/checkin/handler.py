@@ -94,7 +94,7 @@ class CheckInService:
         self._models = models
         self._earlier_sums = EarlierSums(view, caches)
         self._replies = MemberReplies(view, caches, models, arrivals)
-        self._opening_order = OpeningOrder(view, caches, models.differences)
+        self.opening_order = OpeningOrder(view, caches, models.differences)
         self.scoring = ScoringService(view, caches, models)
         self.redirector = DeviceRedirector(view)
         self._holds = HoldTimeouts(view)
@@ -412,17 +412,18 @@ class CheckInService:
             or has_waited
             or await self._replies.downloads.needs_catch_up(job, round_, request)
         ):
+            self._models.differences.record_base(job, round_.round_id, request.prefetched_digest)
             # A member whose prefetch has failed needs its file named again.
             is_idle = status is None or status.has_prefetched
             hold = self._holds.select_long_hold(job.job_id, request) if is_idle else None
             await invited.wait_for_release(
                 pseudonym, is_catch_up_useful(job, round_, request), hold
             )
-            await self._opening_order.wait_for_assignment(job.job_id, round_.round_id, request)
+            await self.opening_order.wait_for_assignment(job.job_id, round_.round_id, request)
             return None
         if status is None:
             return Pending()
-        await self._opening_order.wait_for_prefetch(job, round_, request)
+        await self.opening_order.wait_for_prefetch(job, round_, request)
         reply = await self._replies.create_invitation(job, membership, request, transaction_count)
         if reply.prefetch and not status.has_prefetched:
             size = estimate_prefetch_size(job, round_, request, reply.prefetch)

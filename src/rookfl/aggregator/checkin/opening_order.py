@@ -5,7 +5,9 @@ differences. The round then waits longest for the members on slow links.
 """
 
 import asyncio
+import bisect
 import contextlib
+import math
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_slack
@@ -26,7 +28,7 @@ _PREPARATION_TIMEOUT_SECONDS = 0.5
 # Nearly all downloads of an opening start within this part of the span of its assignments.
 _BURST_FRACTION = 2 / 3
 
-# A member's download speed in bytes per second, and the future that releases it.
+# A member's rank, which is its download speed, and the future that releases it.
 _Waiter = tuple[float, asyncio.Future[None]]
 
 
@@ -45,12 +47,14 @@ class OpeningOrder:
         job = self._view.snapshot.jobs.get(job_id)
         if not (job and job.active_round and job.active_round.round_id == round_id):
             return
-        if job_id not in self._releases:
-            self._releases[job_id] = [], start_task(self._release_members(job, job.active_round))
-        future = asyncio.get_running_loop().create_future()
         speed = request.ready.download_bytes_per_second if request.ready else 0.0
-        self._releases[job_id][0].append((speed, future))
-        await future
+        await self._wait_for_release(job, speed)
+
+    async def wait_for_receipt(self, job_id: str, round_id: int) -> None:
+        """A publication answers the last round's held uploads, for which no round waits."""
+        job = self._view.snapshot.jobs.get(job_id)
+        if job and job.has_round_ended(round_id):
+            await self._wait_for_release(job, math.inf)
 
     async def wait_for_prefetch(self, job: Job, round_: Round, request: CheckIn) -> None:
         """Let the open round's downloads go first, for up to half of the member's spare time."""
@@ -64,14 +68,20 @@ class OpeningOrder:
             slack_seconds = estimate_prefetch_slack(job, round_, request) - age_seconds
             await asyncio.sleep(min(seconds, slack_seconds / 2))
 
-    async def _release_members(self, job: Job, round_: Round) -> None:
+    async def _wait_for_release(self, job: Job, rank: float) -> None:
+        if job.job_id not in self._releases:
+            self._releases[job.job_id] = [], start_task(self._release_members(job))
+        future = asyncio.get_running_loop().create_future()
+        bisect.insort(self._releases[job.job_id][0], (rank, future), key=lambda waiter: waiter[0])
+        await future
+
+    async def _release_members(self, job: Job) -> None:
         waiters, _ = self._releases[job.job_id]
         try:
             # Each member's own request reports the error.
             with contextlib.suppress(TimeoutError, ProtocolError):
                 async with asyncio.timeout(_PREPARATION_TIMEOUT_SECONDS):
-                    await run_to_completion(self._prepare_round(job, round_))
-            waiters.sort(key=lambda waiter: waiter[0])
+                    await run_to_completion(self._prepare_round(job))
             while waiters:
                 _release_first(waiters, _BATCH_SIZE)
                 await asyncio.sleep(0)
@@ -79,7 +89,9 @@ class OpeningOrder:
             del self._releases[job.job_id]
             _release_first(waiters, len(waiters))
 
-    async def _prepare_round(self, job: Job, round_: Round) -> None:
+    async def _prepare_round(self, job: Job) -> None:
+        if (round_ := job.active_round) is None or round_.phase is not Phase.OPEN:
+            return
         await self._caches.rounds.load_round(job.job_id, round_.round_id)
         if round_.evaluation_id is None and has_differences(job.config):
             await self._differences.prepare_files(job)

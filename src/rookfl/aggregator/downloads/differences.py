@@ -38,10 +38,8 @@ class _JobIndex:
     descriptions: dict[tuple[Copy, Copy | None], ModelVersion] = field(default_factory=dict)
     # Of the files in `descriptions`.
     derivations: dict[FileId, Derivation] = field(default_factory=dict)
-    # The version of the last assignment, and the age in versions and the kind of each preview that
-    # this version's assignments were based on.
-    assigned_version: int = -1
-    used_bases: set[tuple[int, str]] = field(default_factory=set)
+    # By the ID of an invited round: the digests of the copies that its members have prefetched.
+    bases: dict[int, set[str]] = field(default_factory=dict)
     # The job as it will be if the version of the last `prepare_files` is published.
     staged_job: Job | None = None
 
@@ -82,13 +80,11 @@ class DifferenceService:
         )
         return description
 
-    def record_base(self, job: Job, base: Copy | None) -> None:
-        """Call for each assignment, so that the next version's differences are ready in time."""
-        index, version = self._get_index(job), job.latest.version
-        if index.assigned_version < version:
-            index.assigned_version, index.used_bases = version, set()
-        if base and base.kind in PREVIEW_GRIDS:
-            index.used_bases.add((version - base.record.version, base.kind))
+    def record_base(self, job: Job, round_id: int, digest: str | None) -> None:
+        """Call for each waiting member, so that its difference is ready when its round opens."""
+        bases = self._get_index(job).bases.setdefault(round_id, set())
+        if digest and digest not in bases and self._find_loaded_copy(job, digest):
+            bases.add(digest)
 
     async def find_copy(
         self, job: Job, digest: str | None, variants: Sequence[str] = ()
@@ -96,12 +92,9 @@ class DifferenceService:
         """Return the recent copy with `digest`. Of unloaded variants, only `variants` are tried."""
         if digest is None:
             return None
-        # A difference's URL names its base without the settings, so they must be the current ones.
-        settings, digests = get_copy_settings(job.config), self._deriver.get_copy_digests
-        for copy, known_digest in digests(job.job_id).items():
-            is_match = known_digest == digest and copy.settings == settings
-            if is_match and copy.record in job.recent_versions:
-                return copy
+        if copy := self._find_loaded_copy(job, digest):
+            return copy
+        digests = self._deriver.get_copy_digests
         # The device got it from another aggregator, or from this one before a restart.
         for copy in _iterate_copies(job, variants):
             if copy not in digests(job.job_id):
@@ -145,12 +138,24 @@ class DifferenceService:
     def _get_index(self, job: Job) -> _JobIndex:
         return self._indices.get(job.job_id) or self._indices.setdefault(job.job_id, _JobIndex())
 
+    def _find_loaded_copy(self, job: Job, digest: str) -> Copy | None:
+        # A difference's URL names its base without the settings, so they must be the current ones.
+        settings = get_copy_settings(job.config)
+        for copy, known_digest in self._deriver.get_copy_digests(job.job_id).items():
+            is_match = known_digest == digest and copy.settings == settings
+            if is_match and copy.record in job.recent_versions:
+                return copy
+        return None
+
     def _list_likely_bases(self, job: Job) -> list[Copy]:
-        """Return the parent's near preview, and previews as old as the last cohort's."""
-        records = {job.latest.version - record.version: record for record in job.recent_versions}
-        bases = sorted({(1, NEAR), *self._get_index(job).used_bases})
-        previews = (_select_copy(job, records[lag], kind) for lag, kind in bases if lag in records)
-        return [copy for copy in previews if copy in self._deriver.get_copy_digests(job.job_id)]
+        """Return the parent's near preview, and the files of the next round's members."""
+        round_ids = [r.round_id for r in job.live_rounds if r.round_id > job.latest.round_id]
+        digests = self._get_index(job).bases.get(min(round_ids, default=0), ())
+        copies = [_select_copy(job, record, NEAR) for record in job.recent_versions[-2:-1]]
+        copies += filter(None, (self._find_loaded_copy(job, digest) for digest in sorted(digests)))
+        loaded_copies = self._deriver.get_copy_digests(job.job_id)
+        # A member that holds a variant has it already, or needs a difference to only one.
+        return [c for c in dict.fromkeys(copies) if c in loaded_copies and c.kind not in VARIANTS]
 
     def _find_derivation(self, job: Job, file_id: FileId) -> Derivation | None:
         """Return None unless the file belongs to one of `job.recent_versions`."""
@@ -183,6 +188,7 @@ class DifferenceService:
             self._indices.pop(job_id, None)
         elif (index := self._indices.get(job_id)) and before.latest != job.latest:
             records, index.staged_job = job.recent_versions[-2:], None
+            index.bases = {r.round_id: index.bases.get(r.round_id, set()) for r in job.live_rounds}
             index.descriptions = {
                 key: item for key, item in index.descriptions.items() if key[0].record in records
             }

@@ -34,6 +34,7 @@ class UploadRoutes:
     def __init__(self, aggregator: Aggregator, authenticate_device: Authenticator) -> None:
         self._counters = aggregator.counters
         self._updates = aggregator.updates
+        self._opening_order = aggregator.check_ins.opening_order
         self._scoring = aggregator.check_ins.scoring
         self._authenticate_device = authenticate_device
         self.routes: list[Route] = [
@@ -89,6 +90,8 @@ class UploadRoutes:
                 # The owner must get the same request, also if its URL names the wrong round.
                 error.url = error.url and urljoin(error.url, f"../{url_round_id}/update")
                 raise
+        request.connection.stream.set_urgency(False)
+        await self._opening_order.wait_for_receipt(job_id, ticket.round_id)
         return create_json_response(receipt)
 
     async def _get_update(self, request: Request, job_id: str, round_id: str) -> Response:

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from rookfl.core.config import JobConfig, TargetingConfig
 from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.rounds.downloads import has_differences
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import SERVED_VERSION_COUNT
 
@@ -39,6 +40,8 @@ _LEAD_FACTOR = 1.15
 # Most of a cohort's prefetched bytes move within this time of its invitation.
 _BURST_SECONDS = 3.5
 _MIN_BURST_COHORT_SIZE = 1000
+# A publication ends this wait. It is below `_GATHER_SECONDS`, so candidates keep arriving.
+_PREVIEW_WAIT_SECONDS = 10.0
 # Both are assumed until a round has opened.
 _MIN_EXPECTED_ROUND_SECONDS = 4.0
 _TYPICAL_ROUND_SECONDS = 6.0
@@ -116,7 +119,20 @@ def get_selection_time(job: Job, now: float) -> float:
     invite_at = opens_at - _LEAD_FACTOR * job.prefetch_seconds - _LEAD_MARGIN_SECONDS
     if active and active.phase is Phase.OPEN:
         invite_at = _avoid_publication(active, start_time, invite_at)
+    if _waits_for_previews(job):
+        return max(invite_at - selection_seconds, now + _PREVIEW_WAIT_SECONDS)
     return invite_at - selection_seconds
+
+
+def _waits_for_previews(job: Job) -> bool:
+    """Version 0 has only its plain copy, which would fill the links during the first round.
+
+    A cohort behind two others has time for a preview of version 1 (journal/opening-order.md).
+    """
+    active = job.active_round
+    if not (active and job.latest.version == 0 and has_differences(job.config)):
+        return False
+    return len(job.invited_rounds) > 1 and active.invited_count >= _MIN_BURST_COHORT_SIZE
 
 
 def _avoid_publication(active: Round, end_time: float, invite_at: float) -> float:

@@ -82,3 +82,30 @@ def test_large_cohort_is_not_invited_around_a_close(invited_count, prefetch_seco
         prefetch_seconds=prefetch_seconds,
     )
     assert get_selection_time(job, 100) == pytest.approx(expected_time)
+
+
+@pytest.mark.parametrize(
+    ("version", "invited_count", "cohort_count", "has_differences", "is_deferred"),
+    [
+        (0, 6000, 2, True, True),
+        (1, 6000, 2, True, False),
+        (0, 100, 2, True, False),
+        (0, 6000, 1, True, False),
+        (0, 6000, 2, False, False),
+    ],
+)
+def test_fourth_large_cohort_waits_for_the_first_preview(
+    version, invited_count, cohort_count, has_differences, is_deferred
+):
+    config = JobConfig(download_differences=has_differences)
+    job = create_job("job", "salt", config, VersionRecord(version, 0, "m", "d", 1, None, None), 0)
+    budget = RoundBudget(seconds=3, planned_close_seconds=3)
+    job = msgspec.structs.replace(
+        job,
+        active_round=Round(
+            1, Phase.OPEN, 100, opened_at=100, invited_count=invited_count, budget=budget
+        ),
+        invited_rounds=tuple(Round(2 + index, Phase.INVITED, 85) for index in range(cohort_count)),
+        prefetch_seconds=20,
+    )
+    assert max(100, get_selection_time(job, 100)) == (110 if is_deferred else 100)
