@@ -157,7 +157,7 @@ async def measure_load(config, step, transfers, steps, derivation_rate, fetch_ra
                 await asyncio.gather(*(call(url, SumSlices({}, 0, 0)) for _ in range(SLICE_COUNT)))
             await summary
             with record_seconds("optimizer"):
-                publication = await runner.run_step(step)
+                publication = await runner.run_step(partial(asyncio.sleep, 0, step))
             with record_seconds("store"):
                 await asyncio.gather(*map(write_blob, publication.blobs.items()))
             await commit()

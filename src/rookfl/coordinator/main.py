@@ -47,6 +47,7 @@ from rookfl.storage.state.view import ClusterView
 from rookfl.system.errors import ClusterError
 from rookfl.system.file_lock import lock_file
 from rookfl.system.jit.compilation import compile_durably
+from rookfl.system.process.heap_reserve import keep_heap_reserve
 from rookfl.system.process.memory import collect_garbage, release_idle_memory, retain_freed_memory
 
 
@@ -158,6 +159,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             task_group.create_task(balancer.run())
             task_group.create_task(monitoring.run())
             task_group.create_task(release_idle_memory(lambda: not _has_rounds(runtime.view)))
+            task_group.create_task(keep_heap_reserve())
             task_group.create_task(collect_garbage())
             task_group.create_task(_compile_loops(runtime.view))
             await coordinator.run()

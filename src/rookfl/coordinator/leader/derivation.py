@@ -7,7 +7,7 @@ result depends only on the round and the checkpoints' digests, so the work can p
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -58,6 +58,8 @@ logger = logging.getLogger(__name__)
 _MIN_PARALLEL_MODEL_SIZE = 2**19
 # After a round's opening, whose assignments need the cores first.
 _PRELOAD_DELAY_SECONDS = 2.0
+# With more derivations, each reads its parent's blobs only when its step can start.
+_MAX_EARLY_READ_COUNT = 4
 
 Result = TypeVar("Result")
 
@@ -236,21 +238,23 @@ class VersionDeriver:
             digests = [digest for digest in _list_input_digests(job) if digest not in blobs]
             return blobs | await self._replicator.read_blobs(job.job_id, job.latest, digests)
 
-        summary_task, blobs_task = start_task(summarize_reports()), start_task(read_parent_blobs())
+        summary_task = start_task(summarize_reports())
+        is_read_early = len(self._derivations) <= _MAX_EARLY_READ_COUNT
+        blobs_task = start_task(read_parent_blobs()) if is_read_early else None
         try:
             value_count = value_count or (await inputs_task).reader.value_count
             accumulator = await self.reducer.sum_shards(heads, value_count, reports)
             timer.end_step("sum")
-            summary, inputs, blobs = await summary_task, await inputs_task, await blobs_task
+            summary, inputs = await summary_task, await inputs_task
+            blobs = blobs_task and await blobs_task
         finally:
-            for task in (summary_task, blobs_task, inputs_task):
+            for task in filter(None, (summary_task, blobs_task, inputs_task)):
                 task.cancel()
         timer.end_step("summary")
         input_digests = [job.latest.manifest_digest, *(str(head.digest) for head in heads)]
-        derive = partial(
+        derive_from_blobs = partial(
             arithmetic.derive_version,
             job.latest,
-            blobs,
             round_id=round_id,
             config=config,
             plan=inputs.plan,
@@ -264,12 +268,16 @@ class VersionDeriver:
             summary=summary.updates,
             unmasking=summary.unmasking,
         )
+
+        async def create_step() -> Callable[[], Publication]:
+            return partial(derive_from_blobs, blobs or await read_parent_blobs())
+
         if plugin_process and isinstance(config.optimizer, PluginConfig):
-            publication = await plugin_process.run_function(config.optimizer, derive)
+            publication = await plugin_process.run_function(config.optimizer, await create_step())
         elif job.latest.model_size >= _MIN_PARALLEL_MODEL_SIZE:
-            publication = await self.steps.run_step(derive)
+            publication = await self.steps.run_step(create_step)
         else:
-            publication = await asyncio.to_thread(derive)
+            publication = await asyncio.to_thread(await create_step())
         timer.end_step("optimizer")
         logger.info(
             "job %s: round %d derivation seconds: %s; during the sum: %s",
@@ -315,7 +323,7 @@ class VersionDeriver:
     async def _load_inputs(self, job: Job, round_id: int) -> _Inputs:
         parent, stored = job.latest, set[str]()
         if parent.model_size >= _MIN_PARALLEL_MODEL_SIZE:
-            # These are read during the sum. Every job's would take gigabytes for the whole round.
+            # These are read after the close. Every job's would fill the memory all round.
             stored = await self._replicator.list_local_blobs(job, parent.version)
             stored.discard(parent.manifest_digest)
         digests = [

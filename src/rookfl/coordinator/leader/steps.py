@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import gc
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from rookfl.core.versions.model_step import compile_optimizers
@@ -26,13 +26,16 @@ class StepRunner:
         self._derived_byte_count = 0
         self._slots = asyncio.Semaphore(_MAX_CONCURRENT_STEP_COUNT)
 
-    async def run_step(self, derive: Callable[[], Publication]) -> Publication:
+    async def run_step(
+        self, create_step: Callable[[], Awaitable[Callable[[], Publication]]]
+    ) -> Publication:
+        """Call `create_step` only after the wait, because a step holds its large inputs."""
         with contextlib.ExitStack() as stack:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_MAX_STEP_WAIT_SECONDS):
                     await self._slots.acquire()
                     stack.callback(self._slots.release)
-            publication = await self.worker.call_function(partial(_run_step, derive))
+            publication = await self.worker.call_function(partial(_run_step, await create_step()))
         self._derived_byte_count += sum(map(len, publication.blobs.values()))
         if self._derived_byte_count >= _WORKER_START_BYTES:
             self.worker.request_start()

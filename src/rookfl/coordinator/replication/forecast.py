@@ -19,6 +19,8 @@ class DiskForecaster:
         self._view = view
         self._store = store
         self._usages: dict[str, JobUsage] = {}
+        # By job ID: the blobs of the version that was measured last. A job changes more often.
+        self._sizes: dict[str, tuple[frozenset[str], VersionSizes]] = {}
         # The inputs and the result of the last search over all jobs, which every status includes.
         self._estimate: tuple[object, int | None] = None, None
         view.events.job_listeners.append(self._discard_usage)
@@ -64,6 +66,8 @@ class DiskForecaster:
 
     def _discard_usage(self, job_id: str, before: Job | None, after: Job | None) -> None:
         self._usages.pop(job_id, None)
+        if after is None:
+            self._sizes.pop(job_id, None)
 
     def _measure_usage(self, job: Job) -> JobUsage:
         retained, get_index = job.retained, job.numbering.get_index
@@ -86,11 +90,20 @@ class DiskForecaster:
 
     def _measure_sizes(self, job: Job) -> VersionSizes:
         for record in reversed(job.recent_versions):
+            if not record.sum_digest:
+                continue
+            digests = frozenset(job.get_retained_digests(record))
+            if (measured := self._sizes.get(job.job_id)) and measured[0] == digests:
+                return measured[1]
             sizes = self._store.list_blobs(job.job_id, record.version, job.generation)
-            if record.sum_digest and sizes.keys() >= set(job.get_retained_digests(record)):
+            if sizes.keys() >= digests:
                 manifest_bytes = sizes.pop("", 0) + sizes.pop(record.manifest_digest)
                 model_bytes = sizes.pop(record.model_digest)
-                return VersionSizes(manifest_bytes, model_bytes, sum(sizes.values()))
+                result = VersionSizes(manifest_bytes, model_bytes, sum(sizes.values()))
+                # Any other file is about to be deleted.
+                if sizes.keys() <= digests:
+                    self._sizes[job.job_id] = digests, result
+                return result
         return forecast.estimate_version_sizes(job.config, job.latest.model_size)
 
 
