@@ -166,22 +166,31 @@ class JobSummary(Struct, frozen=True):
     version: int | None = None
     # The median of the recent intervals between publications.
     seconds_per_round: float | None = None
-    # The devices' mean for the version before the latest, if the reader may see it.
+    # The devices' mean for `accuracy_version`, if the reader may see it.
     accuracy: float | None = None
     # The newest served release of one of its versions, or else of its own.
     release: int | None = None
     spent_epsilon: float | None = None
+    # A round measures the version before the one that it publishes.
+    accuracy_version: int | None = None
+    # The percentage of its devices that get `release`, if a staged rollout makes it less than 100.
+    release_percentage: float | None = None
 
     def format_values(self) -> dict[str, str]:
         """Return the text of each column after the status, by its label."""
         columns = {
             "Version": (self.version, "d"),
             "Seconds per round": (self.seconds_per_round, ".1f"),
-            "Accuracy": (self.accuracy, ".4g"),
+            "Accuracy": (self.accuracy, ".5g"),
             "Release": (self.release, "d"),
             "Epsilon": (self.spent_epsilon, ".3g"),
         }
-        return {k: "-" if v is None else format(v, spec) for k, (v, spec) in columns.items()}
+        texts = {k: "-" if v is None else format(v, spec) for k, (v, spec) in columns.items()}
+        if self.accuracy_version is not None:
+            texts["Accuracy"] += f" (version {self.accuracy_version})"
+        if self.release_percentage is not None:
+            texts["Release"] += f" ({self.release_percentage:g}%)"
+        return texts
 
 
 class JobStatus(Struct, frozen=True):

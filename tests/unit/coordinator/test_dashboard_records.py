@@ -2,6 +2,7 @@ from dataclasses import replace
 from urllib.parse import parse_qsl
 
 import msgspec
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -107,6 +108,15 @@ def test_query_is_refused_or_is_reproduced_by_its_link(parameters):
         assert any(name in str(error) for name in parameters)
     else:
         assert parse_page_query(dict(parse_qsl(query.format_link()[1:]))) == query
+
+
+@pytest.mark.parametrize(
+    ("name", "choice"),
+    [("phase", "abandoned"), ("sort", "name"), ("order", "ascending"), ("jobs", "all")],
+)
+def test_invalid_choice_is_refused_with_the_valid_ones(name, choice):
+    with pytest.raises(RefusalError, match=f"{name} is 'x'; expected one of .*{choice}"):
+        parse_page_query({name: "x"})
 
 
 def test_finished_job_with_a_regression_is_no_problem_of_the_cluster():

@@ -89,8 +89,8 @@ class VersionHistory:
         self._requested: asyncio.Queue[str] = asyncio.Queue()
         self._pending_job_ids: set[str] = set()
         self._load_details = alru_cache(_CACHE_SIZE)(self._read_details)
-        # By job ID: the digest of its latest manifest, and that manifest's accuracy.
-        self._accuracies: dict[str, tuple[str, float | None]] = {}
+        # By job ID: the digest of its latest manifest, and the result of `load_latest_accuracy`.
+        self._accuracies: dict[str, tuple[str, tuple[int, float] | None]] = {}
         view.events.job_listeners.append(self._discard_history)
 
     def get_series(self, job: Job, series_id: str, offset: int) -> SeriesPage:
@@ -118,14 +118,15 @@ class VersionHistory:
                 return await self._load_details(job.create_blob_id(version, digest))
         return None
 
-    async def load_latest_accuracy(self, job: Job) -> float | None:
+    async def load_latest_accuracy(self, job: Job) -> tuple[int, float] | None:
+        """Return the version that the latest manifest measures, and its accuracy."""
         digest, accuracy = self._accuracies.get(job.job_id, ("", None))
         if digest != job.latest.manifest_digest:
             blob_id = job.create_blob_id(job.latest.version, job.latest.manifest_digest)
             # Until this coordinator has the manifest, the previous value applies.
             if content := await asyncio.to_thread(self._store.read_blob, blob_id):
                 summary = decode_evaluation(content).get("accuracy")
-                accuracy = summary.mean if summary else None
+                accuracy = (job.latest.version - 1, summary.mean) if summary else None
                 self._accuracies[job.job_id] = blob_id.digest, accuracy
         return accuracy
 

@@ -2,11 +2,13 @@
 
 from collections.abc import Mapping
 from importlib import resources
+from typing import Literal, get_args, get_origin, get_type_hints
 
 import msgspec
 from aiohttp import web
 
 from rookfl.coordinator.dashboard.page import DashboardPage, PageQuery
+from rookfl.core.records.rounds import Phase
 from rookfl.node.http import create_json_response
 from rookfl.node.listener import parse_integer
 from rookfl.protocol.access import OperatorRole
@@ -38,6 +40,12 @@ PUBLIC_PATHS = (*_STATIC_FILES, *_REDIRECTED_PATHS)
 
 # A link that is copied from a sentence can end with these. No valid parameter does.
 _TRAILING_PUNCTUATION = ".,;:!?)]'\" "
+# By parameter of the page: the values that it allows.
+_QUERY_CHOICES: dict[str, tuple[str, ...]] = {"phase": tuple(Phase)} | {
+    name: get_args(hint)
+    for name, hint in get_type_hints(PageQuery).items()
+    if get_origin(hint) is Literal
+}
 
 _HEADERS = {
     "Cache-Control": "no-store",
@@ -89,7 +97,8 @@ def parse_page_query(parameters: Mapping[str, str]) -> PageQuery:
         for name, value in parameters.items()
         if (text := value.rstrip(_TRAILING_PUNCTUATION).lstrip())
     }
-    try:
-        return msgspec.convert(fields, PageQuery)
-    except msgspec.ValidationError as error:
-        raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
+    for name, choices in _QUERY_CHOICES.items():
+        if name in fields and fields[name] not in choices:
+            message = f"{name} is {parameters[name][:40]!r}; expected one of {', '.join(choices)}"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+    return msgspec.convert(fields, PageQuery)

@@ -4,7 +4,11 @@ from collections.abc import Mapping
 
 from rookfl.coordinator.dashboard.health import list_job_health
 from rookfl.coordinator.dashboard.history import VersionHistory
-from rookfl.core.records.releases import list_remaining_releases, list_served_releases
+from rookfl.core.records.releases import (
+    get_served_percentage,
+    list_remaining_releases,
+    list_served_releases,
+)
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.secure_rounds import compute_spent_account
@@ -25,27 +29,33 @@ async def summarize_jobs(
             continue
         has_interval = sum(item.phase is Phase.PUBLISHED for item in job.ended_rounds) > 1
         is_disclosed = can_disclose("metric_values", audience, job.is_private)
+        measured = await history.load_latest_accuracy(job) if is_disclosed else None
+        accuracy_version, accuracy = measured or (None, None)
+        release_number, percentage = _find_release(snapshot.jobs, job) or (None, 100.0)
         summaries[job_id] = JobSummary(
             status,
             reason,
             job.latest.version,
             estimate_seconds_per_version(job.config, job.ended_rounds) if has_interval else None,
-            await history.load_latest_accuracy(job) if is_disclosed else None,
-            _find_release_number(snapshot.jobs, job),
+            accuracy,
+            release_number,
             account.spent_epsilon if (account := compute_spent_account(job)) else None,
+            accuracy_version,
+            percentage if percentage < 100 else None,
         )
     return summaries
 
 
-def _find_release_number(jobs: Mapping[str, Job], job: Job) -> int | None:
+def _find_release(jobs: Mapping[str, Job], job: Job) -> tuple[int, float] | None:
+    """Return the number of `JobSummary.release`, and the percentage of devices that get it."""
     entry = jobs.get(job.targeting.entry_job or "") if job.targeting else None
     for owner in filter(None, [entry, job]):
         served = *list_served_releases(owner.releases), *list_remaining_releases(owner.releases)
-        numbers = [
-            release.number
+        releases = [
+            (release.number, get_served_percentage(owner.releases, release))
             for release in served
             if release.model and job.job_id in (release.model.job_id, owner.job_id)
         ]
-        if numbers:
-            return max(numbers)
+        if releases:
+            return max(releases)
     return None

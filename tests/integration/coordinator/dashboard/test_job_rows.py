@@ -43,12 +43,18 @@ async def test_rows_banner_and_position(create_cluster, transport, pages):
     )
 
     output = await run_rookfl("job", "list", f"--cluster={cluster.directory}")
-    assert re.search(rf"^{trained.job_id} +2 +\d+\.\d +0\.375 +1 +- ", output, re.MULTILINE)
+    assert re.search(
+        rf"^{trained.job_id} +2 +\d+\.\d +0\.375 \(version 1\) +1 +- ", output, re.MULTILINE
+    )
     assert re.search(rf"^{paused.job_id} +0 +- +- +- +- +paused$", output, re.MULTILINE)
     for page in pages:
         await sign_in(page, cluster.operator_urls[0], cluster.monitoring_token)
         row = page.locator(f"#job-{trained.job_id}")
-        for label, text in {"Version": "2", "Accuracy": "0.375", "Release": "1"}.items():
+        for label, text in {
+            "Version": "2",
+            "Accuracy": "0.375 (version 1)",
+            "Release": "1",
+        }.items():
             await expect(row.locator(f"[data-label={label}]")).to_have_text(text)
         await expect(page.locator("#jobs")).to_be_in_viewport()
         colors = set()
@@ -57,6 +63,8 @@ async def test_rows_banner_and_position(create_cluster, transport, pages):
             await expect(pill).to_have_text(status)
             colors.add(await pill.evaluate("pill => getComputedStyle(pill).color"))
         assert len(colors) == 2
+        await page.locator(f"#job-{entry.job_id} a").click()
+        await expect(page.locator(f"#targeting-{entry.job_id} .pill")).to_have_text("waiting")
         await assert_no_horizontal_overflow(page)
         await page.get_by_role("button", name="Sign out").click()
         await open_job(page, trained, query="&round=1")
@@ -73,3 +81,35 @@ async def test_rows_banner_and_position(create_cluster, transport, pages):
         await page.reload()
         await wait_for_refresh(page)
         assert abs(await get_top(page, "#attempts") - top) < 2
+
+
+async def test_overview_of_24_jobs_with_a_staged_release(create_cluster, transport, pages):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=1)
+    jobs = [Job(cluster, transport) for _ in range(24)]
+    for job in jobs:
+        await job.create(create_config(1, 1), {"w": [1]})
+        await job.operator.pause_job(job.job_id)
+    full, staged, *_ = jobs
+    await full.operator.release_version(full.job_id, 0, skip_gate=True)
+    await staged.operator.release_version(staged.job_id, 0, percentage=10, skip_gate=True)
+
+    output = await run_rookfl("job", "list", f"--cluster={cluster.directory}")
+    assert re.search(rf"^{staged.job_id} +0 +- +- +1 \(10%\) ", output, re.MULTILINE)
+    for page in pages:
+        await sign_in(page, cluster.operator_urls[0], cluster.monitoring_token)
+        for job, text in [(full, "1"), (staged, "1 (10%)")]:
+            await expect(page.locator(f"#job-{job.job_id} [data-label=Release]")).to_have_text(text)
+        await expect(page.locator("#job-counts")).to_have_text("24 paused")
+    for page, width in [(pages[0], 1260), (pages[0], 1001), (pages[0], 780), (pages[1], 360)]:
+        await page.set_viewport_size({"width": width, "height": 720})
+        height = await page.locator("#jobs").evaluate(
+            """(jobs) => {
+                for (const cell of jobs.querySelectorAll("[data-label=Accuracy]")) {
+                    cell.textContent = "0.12345 (version 99)";
+                    cell.classList.remove("absent");
+                }
+                return jobs.offsetHeight;
+            }"""
+        )
+        assert height < 720
+        await assert_no_horizontal_overflow(page)

@@ -13,7 +13,12 @@ Chart.defaults.color = "#778399";
 Chart.defaults.borderColor = "#77839930";
 Chart.defaults.plugins.legend.display = false;
 
-const valueFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 4 });
+const valueFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 5 });
+
+/** Assigning even the same text would clear the reader's selection. */
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
 
 function cloneTemplate(id) {
   return document.getElementById(id).content.cloneNode(true);
@@ -130,7 +135,7 @@ class MetricChart extends HTMLElement {
     // A few unread versions are normal while a job publishes.
     if ((series.remainingCount ?? Infinity) > (hasValues ? 10 : 0)) status = "Reading the manifests.";
     if (series.hasFailed) status = "The request for this chart failed, so it may be stale.";
-    this.querySelector(".status").textContent = status;
+    setText(this.querySelector(".status"), status);
     this.classList.toggle("stale", series.hasFailed);
   }
 
@@ -171,7 +176,7 @@ class MetricChart extends HTMLElement {
     const rollbacks = this.#rollbackVersions
       .slice(-3)
       .map((v) => `version ${v} restored version ${this.#series.summaries.get(v).rollback_version}`);
-    this.querySelector(".rollbacks").textContent = rollbacks.length ? `Dashed: ${rollbacks.join(", ")}` : "";
+    setText(this.querySelector(".rollbacks"), rollbacks.length ? `Dashed: ${rollbacks.join(", ")}` : "");
     this.querySelector(".values").hidden = this.#versions.length === 0;
     this.#chart.options.scales.x.max = this.#convertToPosition(summaries.at(-1)?.version ?? 0);
     this.#chart.resize();
@@ -235,12 +240,12 @@ class MetricChart extends HTMLElement {
     const input = this.querySelector("input");
     if (input !== document.activeElement) input.value = version;
     const mark = metric?.is_uncorrected ? " (uncorrected)" : "";
-    this.querySelector("output").value = `version ${version}: ${formatValue(metric?.mean)}${mark}`;
+    setText(this.querySelector("output"), `version ${version}: ${formatValue(metric?.mean)}${mark}`);
     const unixTime = this.#series.summaries.get(version)?.published_unix_time;
     const time = unixTime && new Date(1000 * unixTime).toISOString().replace(/\.\d+/, "");
-    this.querySelector("time").textContent = time ? `published ${time}` : "";
+    setText(this.querySelector("time"), time ? `published ${time}` : "");
     for (const [label, { valueElement }] of this.#lines) {
-      valueElement.textContent = formatValue(label === OVERALL_LABEL ? metric?.mean : metric?.locales[label]?.[0]);
+      setText(valueElement, formatValue(label === OVERALL_LABEL ? metric?.mean : metric?.locales[label]?.[0]));
     }
   }
 

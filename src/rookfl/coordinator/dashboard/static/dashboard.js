@@ -1,7 +1,7 @@
 // Fetches the sections that the coordinator renders. The token travels only in a request header.
 
-import { VersionSeries } from "./charts.js";
-import { keepPosition, showInitialPosition } from "./position.js";
+import { VersionSeries, setText } from "./charts.js";
+import { LOG_ROWS, keepPosition, showInitialPosition } from "./position.js";
 
 const REFRESH_MILLISECONDS = 1500;
 const STALE_MILLISECONDS = 4000;
@@ -24,6 +24,7 @@ let lastError = null;
 let series = new VersionSeries();
 let isFetchingSeries = false;
 let renderedQuery = "";
+let renderedLinks = "";
 
 class ReplyError extends Error {
   constructor(status, message) {
@@ -33,9 +34,9 @@ class ReplyError extends Error {
 }
 
 function showError(message, age = "", links = "") {
-  if (errorText.textContent !== message) errorText.textContent = message;
-  errorAge.textContent = age;
-  Idiomorph.morph(errorLinks, links, { morphStyle: "innerHTML" });
+  setText(errorText, message);
+  setText(errorAge, age);
+  if (links !== renderedLinks) errorLinks.innerHTML = renderedLinks = links;
   errorBanner.hidden = !message;
 }
 
@@ -72,12 +73,13 @@ function updateStaleness() {
   const stateAge = source?.dataset.ageSeconds;
   const ageSeconds = Math.round(Number(stateAge) + elapsedMilliseconds / 1000);
   const age = ageSeconds < 600 ? `${ageSeconds} s` : `${Math.round(ageSeconds / 60)} min`;
-  keepPosition(() => showError(message, stateAge ? `This page is stale: ${age} old.` : "", links));
+  keepPosition(() => {
+    showError(message, stateAge ? `This page is stale: ${age} old.` : "", links);
+    if (!isDisconnected) return;
+    for (const element of main.querySelectorAll("[data-live]")) setText(element, "unknown");
+  });
   main.classList.toggle("stale", message !== "");
   main.classList.toggle("disconnected", isDisconnected);
-  if (isDisconnected) {
-    for (const element of main.querySelectorAll("[data-live]")) element.textContent = "unknown";
-  }
 }
 
 async function fetchReply(url) {
@@ -91,8 +93,9 @@ async function fetchReply(url) {
   throw new ReplyError(response.status, reply?.message ?? "no coordinator answered");
 }
 
+/** A log's row stays true after it has left the list. That of a deleted job or node does not. */
 function isRowInUse(node) {
-  if (!node.matches?.("tr[id], li[id]")) return false;
+  if (!node.matches?.(LOG_ROWS)) return false;
   const selection = getSelection();
   const isSelected = !selection.isCollapsed && selection.containsNode(node, true);
   return isSelected || node.contains(document.activeElement);
