@@ -11,8 +11,9 @@ from rookfl.auth.signing_keys import ensure_signing_key, format_public_key, read
 from rookfl.client.device.releases import _is_signed
 from rookfl.coordinator.releases.signing import ReleaseSigner
 from rookfl.core.formats import FORMAT_VERSION
-from rookfl.core.records.releases import Release
+from rookfl.core.records.releases import Release, select_release
 from rookfl.core.rounds.guard import flag_versions
+from rookfl.core.settings.targeting import DeviceProfile
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.protocol.operator import NewRelease, Withdrawal
 from rookfl.storage.state import records
@@ -270,6 +271,23 @@ def test_withdrawal_keeps_the_flagged_release_of_another_audience():
         await steps.change_record("de", lambda job: flag_versions(job, 0, 0))
         history = (await steps.withdraw_release(JOB_ID, 2)).releases
         assert [item.is_withdrawn for item in history] == [False, True, False]
+
+    run_steps(check_steps)
+
+
+def test_withdrawal_moves_no_app_without_a_locale_to_a_flagged_release():
+    async def check_steps(steps):
+        audiences = {"de": {"locales": ("de",)}, "fr": {"locales": ("fr",)}}
+        for job_id, keys in (audiences | {"new": {"min_app_version": "3"}}).items():
+            await steps.create_job(job_id, **keys)
+            await steps.set_targeting(JOB_ID, **{"locales": None, **keys})
+            await steps.release_version(JOB_ID, source_job_id=job_id)
+        await steps.change_record("de", lambda job: flag_versions(job, 0, 0))
+        history = (await steps.get_job(JOB_ID)).releases
+        profile = DeviceProfile(app_version="2")
+        assert select_release(history, JOB_ID, "phone", 0, profile).number == 2
+        history = (await steps.withdraw_release(JOB_ID, 2)).releases
+        assert select_release(history, JOB_ID, "phone", 0, profile).model is None
 
     run_steps(check_steps)
 

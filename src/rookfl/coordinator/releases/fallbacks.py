@@ -15,7 +15,12 @@ from rookfl.core.records.provenance import Provenance, TrainedModel
 from rookfl.core.records.releases import History, Release
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.settings.targeting import are_disjoint, get_conditions
+from rookfl.core.settings.targeting import (
+    are_disjoint,
+    covers_targeting,
+    get_conditions,
+    remove_separating_conditions,
+)
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.versions import VersionIndex
@@ -39,7 +44,16 @@ def _can_gain_devices(release: Release, ended: Release, preferred: list[Release]
     if release.number > ended.number or any(item.replaces_release(ended) for item in preferred):
         return False
     if release.targeting and ended.targeting and are_disjoint(release.targeting, ended.targeting):
-        return False
+        # An app that omits the values which separate them meets the conditions of both.
+        pair = release.targeting, ended.targeting
+        return not (release.has_other_shapes or ended.has_other_shapes) and not any(
+            not item.targeting
+            or (
+                not item.has_other_shapes
+                and covers_targeting(remove_separating_conditions(item.targeting, *pair), pair[1])
+            )
+            for item in preferred
+        )
     # A device that names the job ignores the routes.
     if not any(item.covers_devices(ended.targeting or None) for item in preferred):
         return True

@@ -186,6 +186,31 @@ def are_disjoint(first: TargetingConfig, second: TargetingConfig) -> bool:
     return _excludes_devices(first, second) or _excludes_devices(second, first)
 
 
+def remove_separating_conditions(
+    targeting: TargetingConfig, first: TargetingConfig, second: TargetingConfig
+) -> TargetingConfig:
+    """Return `targeting` for an app that declares no value which separates the other two."""
+    empty = TargetingConfig()
+
+    def is_separating(*names: str) -> bool:
+        parts = ({name: getattr(item, name) for name in names} for item in (first, second))
+        return are_disjoint(*(structs.replace(empty, **part) for part in parts))
+
+    version_keys = "app_versions", "excluded_app_versions", "min_app_version", "max_app_version"
+    changes = {
+        name: getattr(empty, name)
+        for names in (("locales",), version_keys)
+        if is_separating(*names)
+        for name in names
+    }
+    shared_names = first.attributes.keys() & second.attributes.keys()
+    separating = {
+        x for x in shared_names if {*first.attributes[x]}.isdisjoint(second.attributes[x])
+    }
+    attributes = {k: v for k, v in targeting.attributes.items() if k not in separating}
+    return structs.replace(targeting, attributes=attributes, **changes)
+
+
 def find_conflict(first: TargetingConfig, second: TargetingConfig) -> str | None:
     """Return the experiment or entry job in which one device could belong to both, if any.
 
