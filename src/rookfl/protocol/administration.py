@@ -78,5 +78,5 @@ class Restore(Struct, frozen=True):
     missing_blob_count: int = 0
     # Of released models that other jobs have pruned. They are uploaded as blobs of version 0.
     pruned_model_digests: list[str] = []
-    # The saved releases before `served_release` that were withdrawn since.
-    withdrawn_releases: list[int] = []
+    # The saved releases before `served_release` that were withdrawn since. Required if one remains.
+    withdrawn_releases: list[int] | None = None

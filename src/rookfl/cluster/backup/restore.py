@@ -38,9 +38,7 @@ from rookfl.core.records.releases import (
     History,
     ReleasedModel,
     ReleaseError,
-    describe_release,
     list_pinned_models,
-    list_remaining_releases,
     restore_releases,
 )
 from rookfl.core.rounds.dependencies import get_protected_versions
@@ -168,7 +166,7 @@ async def restore_job(
         [] if withdraw_missing_releases else _list_cyclic_sources(directory, job),
         missing_blob_count,
         pruned_digests,
-        sorted(withdrawn_releases or ()),
+        None if withdrawn_releases is None else sorted(withdrawn_releases),
     )
     status, omissions = await client.restore_job(job_id, request), []
     if saved.version < listed_version:
@@ -282,18 +280,9 @@ def _plan_releases(
 ) -> History:
     """Return the restored history. The cluster derives it too, but only after the uploads."""
     try:
-        numbers = withdrawn_releases or ()
-        history = restore_releases(job.releases, 0, served_release, time.time(), numbers)
+        return restore_releases(job.releases, 0, served_release, time.time(), withdrawn_releases)
     except ReleaseError as error:
         raise ClusterError(str(error)) from error
-    remaining = [describe_release(item) for item in list_remaining_releases(history) if item.model]
-    if remaining and withdrawn_releases is None:
-        raise ClusterError(
-            f"some devices would get the remaining {' and '.join(remaining)}, which the lost "
-            "cluster may have withdrawn; pass --withdraw-release with each release that it has "
-            "withdrawn, or with 0 for none"
-        )
-    return history
 
 
 def _repeat_prunes(job: Job, saved: Job) -> Job:

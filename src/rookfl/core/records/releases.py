@@ -358,14 +358,28 @@ def restore_releases(
     last_number: int,
     served_number: int | None,
     unix_time: float,
-    withdrawn_numbers: Collection[int] = (),
+    withdrawn_numbers: Collection[int] | None = None,
 ) -> History:
     """Return the history of a restored job, which serves the saved release `served_number`.
 
     Only the operator can know what the lost cluster has withdrawn: the releases after that one,
     and the earlier ones in `withdrawn_numbers`.
     """
-    history = _withdraw_saved_releases(history, withdrawn_numbers)
+    history = _withdraw_saved_releases(history, withdrawn_numbers or ())
+    history = _serve_saved_release(history, last_number, served_number, unix_time)
+    remaining = [describe_release(item) for item in list_remaining_releases(history) if item.model]
+    if remaining and withdrawn_numbers is None:
+        raise ReleaseError(
+            f"some devices would get the remaining {' and '.join(remaining)}, which the lost "
+            "cluster may have withdrawn; pass --withdraw-release with each release that it has "
+            "withdrawn, or with 0 for none"
+        )
+    return history
+
+
+def _serve_saved_release(
+    history: History, last_number: int, served_number: int | None, unix_time: float
+) -> History:
     renumbered, last = skip_release_numbers(history, last_number), get_last_release(history)
     if served_number is None and list_pinned_models(history):
         raise ReleaseError(

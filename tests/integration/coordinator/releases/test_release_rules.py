@@ -20,6 +20,7 @@ from rookfl.core.records.provenance import TrainedModel
 from rookfl.core.records.releases import Release, ReleasedModel
 from rookfl.core.rounds.guard import flag_versions
 from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.protocol.administration import Restore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from rookfl.system.errors import ClusterError
@@ -201,6 +202,11 @@ async def test_backup_of_format_6_serves_a_remaining_release_only_if_told_to(cre
     restore = partial(restore_job, job.operator, job.job_id, tmp_path, served_release=2)
     with pytest.raises(ClusterError, match=r"remaining release 1 .* --withdraw-release"):
         await restore()
+    # The client of release 0.6.0 has no such check.
+    with pytest.raises(RefusalError, match=r"remaining release 1 .* --withdraw-release"):
+        await job.operator.restore_job(
+            job.job_id, Restore(saved.backup, "0" * 32, served_release=2)
+        )
     await restore(withdrawn_releases=[1])
     assert (await create_client(job, app_version="2").get_release()).model is None
 
