@@ -491,6 +491,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-omits-untracked-state](bugs/keras-omits-untracked-state.md): The Keras adapter omitted unbuilt layers and PyTorch modules in lists
 - [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
 - [key-holders-are-not-scraped](bugs/key-holders-are-not-scraped.md): The Prometheus configuration omitted the key holders
+- [kotlin-declines-negative-zero](bugs/kotlin-declines-negative-zero.md): A restarted Kotlin device declined a secure round whose `[training]` has `-0.0`
 - [kotlin-deleted-release-lowers-number](bugs/kotlin-deleted-release-lowers-number.md): Kotlin returned release 0 for a deleted release of 0.5.0
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
 - [kotlin-returns-unpinned-release](bugs/kotlin-returns-unpinned-release.md): Kotlin returns a stored release that no pinned key has signed
@@ -725,6 +726,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [selector-is-started-as-aggregator](bugs/selector-is-started-as-aggregator.md): The manual's commands started a selector as an aggregator
 - [selector-refuses-after-a-pause](bugs/selector-refuses-after-a-pause.md): A selector with spare capacity refused check-ins after a short pause
 - [serve-release-names-flagged-copy](bugs/serve-release-names-flagged-copy.md): `--serve-release` returns to a copy of a flagged model
+- [server-restores-withdrawn-remaining-release](bugs/server-restores-withdrawn-remaining-release.md): Only the client refused a restore that could undo a withdrawal
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
 - [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 - [shared-outages-count-as-flapping](bugs/shared-outages-count-as-flapping.md): Healthy coordinators reported `flapping` after outages of etcd
@@ -834,6 +836,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [withdrawal-is-unsigned](bugs/withdrawal-is-unsigned.md): An app that pins the release key cannot follow the first withdrawal after an upgrade
 - [withdrawal-misses-flag](bugs/withdrawal-misses-flag.md): A withdrawal serves a flagged copy, or fails, if its search for flags fails
 - [withdrawal-misses-stopped-arm](bugs/withdrawal-misses-stopped-arm.md): The withdrawal of a remaining release leaves its model on a stopped arm's phones
+- [withdrawal-moves-undeclared-app-to-flagged-release](bugs/withdrawal-moves-undeclared-app-to-flagged-release.md): A withdrawal moved an app without a locale to another language's flagged release
 - [withdrawal-serves-copy-of-unreachable-model](bugs/withdrawal-serves-copy-of-unreachable-model.md): A withdrawal serves a copy of a flagged model that is unreachable
 - [withdrawal-serves-flagged-arm](bugs/withdrawal-serves-flagged-arm.md): A withdrawal returned phones to a stopped arm's flagged model
 - [withdrawal-serves-flagged-release](bugs/withdrawal-serves-flagged-release.md): A withdrawal returns some apps to a flagged version

@@ -33,13 +33,22 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 
 | Area | Lead |
 |---|---|
-| Storage | A key holder whose `fsync` fails stays ready. `chown` makes its database count as a copy. A coordinator took 54 to 98 s to rejoin. |
+| Storage | A coordinator took 54 to 98 s to rejoin. |
 | Leadership | Placement stops while the cluster's leader is alive but unready. An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
-| Rounds | A secure round reopens only for its quorum. `--set cohort_size` lowers an explicit `quorum = 3000`. |
+| Rounds | A secure round reopens only for its quorum. |
 | Tensors | Constant buffers drift in a secure job. The roles of `get_extra_state` values and of quantized Keras weights are unchecked. |
-| Privacy | Rotating the signing key changes the secret of the noise. |
 | Gates and guards | One device with 10,000 examples dominates its group's mean. The entry job's gate has no evaluators if routes cover the fleet. The guard pauses a job that starts from zeros and has a class of 2%. |
-| Withdrawals | An app that declares nothing can move to another audience's flagged release. Only the client refuses a restore that would undo a withdrawal. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. Repeating a 0.6.0 `query create` of heavy hitters returns `job_exists`. |
-| Clients | Kotlin's handling of `-0.0` in `[training]` is unchecked. |
 | Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |
+
+These leads were examined later.
+
+| Lead | Result |
+|---|---|
+| An app that declares nothing moves to a flagged release | [Reproduced and fixed](bugs/withdrawal-moves-undeclared-app-to-flagged-release.md). |
+| Only the client refuses a restore | [Fixed](bugs/server-restores-withdrawn-remaining-release.md). |
+| `-0.0` in Kotlin | [Reproduced and fixed](bugs/kotlin-declines-negative-zero.md). |
+| `--set cohort_size` lowers an explicit `quorum = 3000` | Reproduced. It is the released rule that a quorum equal to its default follows the cohort, since a record does not store which keys were explicit. Set both keys. |
+| Constant buffers drift in a secure job | No value moved in 6 in-process jobs of 3 rounds, with 2 to 24 devices and 307,200 values. The tester's script timed out on busy cores, so the lead stays. |
+| Rotating a signing key | By reading, it costs one uncancelled noise and [no privacy](holder-noise.md). |
+| A key holder's failed `fsync`, and `chown` | By reading, both cost only availability. An endorsement follows its commit, and a copy keeps its lists and gets new counts. The holder's readiness was not run. |

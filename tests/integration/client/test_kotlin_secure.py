@@ -55,6 +55,16 @@ async def test_killed_device_resumes_its_report_within_the_heap_limit(job, start
     assert list_sizes(tmp_path, "update.*") == []
 
 
+async def test_restarted_device_accepts_a_setting_of_negative_zero(job, start_device):
+    model = {"w": np.random.default_rng(0).uniform(0.9, 1.1, 100)}
+    await job.create(create_secure_config(1, max_version=1, training={"offset": -0.0}), model)
+    async with FaultProxy(job.cluster) as proxy:
+        async with start_device(proxy, trainer="block") as process:
+            await read_events(process, "training")
+        async with start_device(proxy, max_rounds=1) as process:
+            assert "accepted" in list_names(await read_events(process))
+
+
 async def test_abort_of_a_faulty_delta_names_only_its_cause(job, start_device):
     # The device moves each value halfway to 1, so its delta is close to this model.
     model = {"w": np.random.default_rng(0).uniform(0.3, 0.36, 1000)}

@@ -86,8 +86,8 @@ class SecureDevice(private val directory: File, holderKeys: List<Collection<Stri
 private fun checkSettings(assignment: JSONObject, plan: JSONObject) {
     val tables = listOf(assignment, plan).map { it.optJSONObject("training") ?: JSONObject() }
     for (key in tables.flatMap(JSONObject::listKeys)) {
-        // A stored assignment has 1 where the plan has 1.0.
-        val values = tables.map { (it.opt(key) as? Number)?.toDouble() ?: it.opt(key) }
+        // A stored assignment has 1 for 1.0, and 0 for -0.0, which adding 0.0 makes equal.
+        val values = tables.map { (it.opt(key) as? Number)?.toDouble()?.plus(0.0) ?: it.opt(key) }
         val areCounts = values.all { it == null || it is Double && it >= 1 }
         checkSafety(values[0] == values[1] || key in WORK_PLAN_KEYS && areCounts) {
             "the training setting \"$key\" differs from the descriptor's"
