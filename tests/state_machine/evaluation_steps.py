@@ -175,7 +175,9 @@ class GateOperator:
         for (version, digest), content in blobs.items():
             await routes._store_restored_blob(ENTRY_ID, version, digest, content)
         backup, served = JobBackup(encode_record(job), versions), get_last_release(job.releases)
-        restore = Restore(backup, secrets.token_hex(16), served_release=served.number)
+        restore = Restore(
+            backup, secrets.token_hex(16), served_release=served.number, withdrawn_releases=[]
+        )
         await routes._restore_job(ENTRY_ID, restore)
         assert get_last_release((await self.read_job()).releases).model == served.model
 
