@@ -89,7 +89,8 @@ class JobWriter:
                 change(job) if view.snapshot.get_job_assignment(job_id).leader == leader else None
             )
 
-        while True:
+        # After its own commit, the caller must not wait for the lock behind another task's.
+        while attempted is None or apply_change():
             async with view.lock_job(job_id):
                 if (changed := apply_change()) is None:
                     return
