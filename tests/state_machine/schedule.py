@@ -79,15 +79,19 @@ class Observer:
             assert round_.phase is previous or round_.phase in NEXT_PHASES[previous]
             self.rounds[round_.round_id] = round_
         self._check_cohorts(job, after)
+        old_heads, new_heads = old.shard_heads.get(self.job_id), new.shard_heads.get(self.job_id)
+        # One transaction can publish a round and open the next.
+        is_same_round = old_heads and new_heads and old_heads[0].round_id == new_heads[0].round_id
         if (previous_job := old.jobs.get(self.job_id)) and job.active_round:
             if previous_job.active_round:
                 assert job.config == previous_job.config, "an active round's settings changed"
-            else:
+            if not is_same_round:
                 assert previous_job.is_running, "a paused job opened a round"
+                assert job.is_running, "a job was paused and opened a round"
+        self._check_round_keys(job, after)
         if job.latest.version == len(self.versions):
             self._record_publication(job.latest)
-        old_heads, new_heads = old.shard_heads.get(self.job_id), new.shard_heads.get(self.job_id)
-        if old_heads and new_heads:
+        if is_same_round:
             if old.jobs[self.job_id].active_round.phase is Phase.SEALED:
                 for old_head, new_head in zip(old_heads, new_heads, strict=True):
                     expected_head = msgspec.structs.replace(old_head, holders=new_head.holders)
@@ -105,6 +109,15 @@ class Observer:
                 update_count = listed_count
             assert job.ended_rounds[-1].update_count == update_count, "a round ended miscounted"
         assert job.latest == self.versions[-1], "the head is not the last published version"
+
+    def _check_round_keys(self, job, values):
+        """No head or plan outlives its round."""
+        active, job_id = job.active_round, self.job_id
+        indices = range(active.shard_count if active else 0)
+        keys = {key for key in values if key.startswith(records.format_shard_prefix(job_id))}
+        assert keys == {records.format_shard_key(job_id, index) for index in indices}
+        keys = {key for key in values if key.startswith(f"invitations/{job_id}/")}
+        assert keys == ({records.format_plan_key(job_id, active.round_id)} if active else set())
 
     def _check_cohorts(self, job, values):
         invited = [round_ for round_ in job.live_rounds if round_.invited_at is not None]

@@ -1,18 +1,25 @@
 """What happens between two rounds, on the virtual clock. A message takes up to 20 ms."""
 
 import asyncio
+import functools
+import math
 
 import pytest
+from msgspec import structs
 
 from rookfl.aggregator.uploads.handler import Upload
+from rookfl.coordinator.leader import opening, training_task
 from rookfl.coordinator.leader.training_task import TrainingTask
+from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.devices.readiness import MemberStatus, Readiness, ReadyReport
+from rookfl.core.rounds import guard, pipeline
 from rookfl.protocol.errors import RefusalError
+from rookfl.storage.state import records
 from tests.state_machine.devices import JOB_ID, SlowBody
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS
 from tests.state_machine.invited_fleet import run_fleet
-from tests.state_machine.scenarios import run_scenario
+from tests.state_machine.scenarios import get_leader_host, run_scenario
 from tests.state_machine.schedule import CONFIG
 from tests.state_machine.single_round import BODY, open_round
 
@@ -108,3 +115,61 @@ def test_plan_outlasts_a_slow_store_unless_a_member_reports_meanwhile(monkeypatc
         assert [version for version, _ in plans] == [version] * (1 + has_late_report)
 
     run_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("change", [None, "fewer shards", "pause", "interval"])
+def test_publication_opens_the_next_round_unless_the_job_must_wait(monkeypatch, change):
+    async def check_fleet(fleet):
+        environment, jobs = fleet.environment, []
+        fleet.add_devices(4 * CONFIG.cohort_size)
+        previous = (await fleet.wait_for_invited_round()).active_round
+        delay_stores(monkeypatch, 1)
+        if change == "fewer shards":
+            monkeypatch.setattr(opening, "choose_owners", lambda instances, *_: instances[:1])
+        elif change == "pause":
+            # The regression guard pauses a job in the publishing transaction.
+            pause_job = functools.partial(structs.replace, requested_state="paused")
+            monkeypatch.setattr(guard, "observe_round", lambda job, _: pause_job(job))
+        elif change == "interval":
+            monkeypatch.setattr(training_task, "get_interval_end", lambda *_: math.inf)
+        environment.write_listeners.append(lambda *_: jobs.append(fleet.job))
+        await fleet.wait_for_version(previous.base_version + 1)
+
+        published = next(job for job in jobs if job.latest.round_id == previous.round_id)
+        if change in ("pause", "interval"):
+            assert published.active_round is None
+            return
+        active = published.active_round
+        assert active.base_version == published.latest.version
+        assert active.shard_count == (1 if change else previous.shard_count)
+        prefixes = records.format_shard_prefix(published.job_id), f"invitations/{published.job_id}/"
+        assert {key for key in environment.values if key.startswith(prefixes)} == {
+            records.format_plan_key(published.job_id, active.round_id),
+            *(records.format_shard_key(published.job_id, n) for n in range(active.shard_count)),
+        }
+        job = await fleet.wait_for_version(published.latest.version + 1)
+        assert job.latest.round_id == active.round_id
+
+    monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 10.0)
+    run_fleet(check_fleet)
+
+
+def test_change_returns_without_waiting_for_the_next_commit_of_its_job():
+    async def check_cluster(environment):
+        view = get_leader_host(environment).view
+        writer = JobWriter(view, None, None)
+
+        def add_change(job):
+            return None if job.prefetch_seconds == 7 else structs.replace(job, prefetch_seconds=7.0)
+
+        async def hold_lock():
+            async with view.lock_job(JOB_ID):
+                await asyncio.sleep(5)
+
+        change = asyncio.create_task(writer.commit_change(view.snapshot, JOB_ID, add_change))
+        holder = asyncio.create_task(hold_lock())
+        await change
+        assert view.snapshot.jobs[JOB_ID].prefetch_seconds == 7
+        assert not holder.done()
+
+    run_scenario(check_cluster)

@@ -166,6 +166,9 @@ class CohortTracker:
     def discard_cohorts(self) -> None:
         self._cohorts.clear()
 
+    def get_cohort(self, round_: Round) -> TrackedCohort | None:
+        return self._cohorts.get(round_.round_id)
+
     async def load_cohort(self, round_: Round) -> TrackedCohort:
         if round_.round_id not in self._cohorts:
             cohort = await read_cohort(self._view, self._job_id, round_)

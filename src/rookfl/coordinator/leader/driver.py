@@ -102,10 +102,9 @@ class JobDriver:
         self._preparer = VersionPreparer(
             view, transport, replicator, deriver, plugin_process, arrivals, start_planning
         )
+        steps = self._classifier, self._preparer, select_protocol, self._opener.prepare_opening
         self._training, self._query = (
-            create_task(
-                view, writer, replicator, budgets, self._classifier, self._preparer, select_protocol
-            )
+            create_task(view, writer, replicator, budgets, *steps)
             for create_task in (TrainingTask, QueryTask)
         )
         self._evaluation = EvaluationTask(view, writer, deriver)

@@ -10,9 +10,13 @@ from msgspec import structs
 
 from rookfl.coordinator.leader.cohorts import CohortTracker, TrackedCohort
 from rookfl.coordinator.leader.selection import CohortSelector
-from rookfl.coordinator.leader.sum_protocols import ProtocolSelector, TrainingBudgetSpentError
+from rookfl.coordinator.leader.sum_protocols import (
+    ProtocolSelector,
+    SumSetup,
+    TrainingBudgetSpentError,
+)
 from rookfl.coordinator.leader.task import Task, TaskPlan, TaskSelector
-from rookfl.coordinator.leader.writer import JobWriter
+from rookfl.coordinator.leader.writer import JobWriter, Opening
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.precision import find_imprecise_plan
 from rookfl.core.aggregation.tensor_scales import (
@@ -32,7 +36,7 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.step_timer import StepTimer
-from rookfl.system.tasks import start_task
+from rookfl.system.tasks import has_failed, start_task
 
 logger = logging.getLogger(__name__)
 
@@ -92,35 +96,54 @@ class RoundOpener:
             self._early_plan.planning.cancel()
         self._early_plan = None
 
+    def prepare_opening(self, job: Job) -> Opening | None:
+        """Return the opening that the transaction which writes `job` can include without a wait."""
+        early, snapshot = self._early_plan, self._view.snapshot
+        if not (early and early.planning.done() and job.invited_rounds) or job.is_secure:
+            return None
+        invited = job.invited_rounds[0]
+        cohort, task = self._cohorts.get_cohort(invited), self._select_task(invited.evaluation_id)
+        if (
+            invited.evaluation_id
+            or has_failed(early.planning)
+            or not (cohort and (plan := early.planning.result()))
+            or not (
+                self._is_valid(early, job, invited, cohort) and self._is_ready(job, invited, cohort)
+            )
+            or self._view.clock.get_time() < _get_earliest_time(job, task)
+            or self._find_blocking_reason(snapshot, job)
+            or self._find_domain_shortage(job)
+        ):
+            return None
+        return self._create_opening(job, invited, task, cohort, None, plan, SumSetup())
+
     async def _take_early_plan(
         self, job: Job, round_: Round, cohort: TrackedCohort
     ) -> TaskPlan | None:
-        """Return it unless its inputs have changed. A recent plan also outlasts later reports."""
         try:
-            if (early := self._early_plan) is None:
-                return None
-            if (
-                early.job.latest.manifest_digest != job.latest.manifest_digest
-                or (early.job.config, early.job.invited_rounds[0]) != (job.config, round_)
-                or self._has_later_reports(early, cohort)
-            ):
-                return None
-            with contextlib.suppress(UnavailableError):
-                return await early.planning
+            if (early := self._early_plan) and self._is_valid(early, job, round_, cohort):
+                with contextlib.suppress(UnavailableError):
+                    return await early.planning
             return None
         finally:
             self.discard_plan()
 
-    def _has_later_reports(self, early: _EarlyPlan, cohort: TrackedCohort) -> bool:
+    def _is_valid(self, early: _EarlyPlan, job: Job, round_: Round, cohort: TrackedCohort) -> bool:
+        """Return whether its inputs are unchanged. A recent plan also outlasts later reports."""
         age_seconds = asyncio.get_running_loop().time() - early.started_at
-        return cohort.reported_at >= early.started_at and age_seconds > self._view.timeout_seconds
+        return (
+            early.job.latest.manifest_digest == job.latest.manifest_digest
+            and (early.job.config, early.job.invited_rounds[0]) == (job.config, round_)
+            and (cohort.reported_at < early.started_at or age_seconds <= self._view.timeout_seconds)
+        )
+
+    def _find_blocking_reason(self, snapshot: Snapshot, job: Job) -> str | None:
+        violation = find_floor_violation(job.config, *snapshot.privacy_floor)
+        return violation or self._replicator.find_disk_shortage(job.config, job.latest.model_size)
 
     async def open_round(self, snapshot: Snapshot, job: Job) -> None:
         """Advance the first invited round, or else the selecting one."""
-        if reason := (
-            find_floor_violation(job.config, *snapshot.privacy_floor)
-            or self._replicator.find_disk_shortage(job.config, job.latest.model_size)
-        ):
+        if reason := self._find_blocking_reason(snapshot, job):
             raise JobBlockedError(reason)
         if job.invited_rounds:
             await self._open_invited_round(snapshot, job, job.invited_rounds[0])
@@ -194,20 +217,37 @@ class RoundOpener:
         protocol, timer = self._select_protocol(job), StepTimer()
         protocol.start_setup(job, round_)
         early_plan = await self._take_early_plan(job, round_, cohort)
-        plan, device_classes, budget = early_plan or await self._plan_round(job, cohort, task)
-        budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
+        task_plan = early_plan or await self._plan_round(job, cohort, task)
         try:
-            attempt_keys, holder_policy, base_counts, noise = await protocol.finish_setup(job)
+            setup = await protocol.finish_setup(job)
         except TrainingBudgetSpentError:
             if (finished := charge_lost_sums(job)) is None:
                 raise
             finished = transitions.apply_requests(finished, self._view.clock.get_time())
             await self._writer.commit_job(snapshot, finished)
             return
-        plan = task.add_slices(job, plan, holder_policy) if holder_policy else plan
         timer.end_step("plan")
         if self._find_domain_shortage(job):
             return
+        arguments = job, round_, task, cohort, unstored_cohort, task_plan, setup
+        await self._writer.open_round(snapshot, self._create_opening(*arguments))
+        timer.end_step("commit")
+        logger.info("job %s: round %d opening seconds: %s", job.job_id, round_.round_id, timer)
+
+    def _create_opening(
+        self,
+        job: Job,
+        round_: Round,
+        task: Task,
+        cohort: TrackedCohort,
+        unstored_cohort: Cohort | None,
+        task_plan: TaskPlan,
+        setup: SumSetup,
+    ) -> Opening:
+        plan, device_classes, budget = task_plan
+        attempt_keys, holder_policy, base_counts, noise = setup
+        budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
+        plan = task.add_slices(job, plan, holder_policy) if holder_policy else plan
         aggregators = self._view.snapshot.get_job_aggregators(job.job_id)
         owners, shard_indices = _place_shards(self._view.snapshot, job, cohort)
         prefetch_seconds = cohort.estimate_prefetch_seconds(job.config)
@@ -230,11 +270,9 @@ class RoundOpener:
             )
             return start_round(current)[0] if is_unchanged else None
 
-        setup, heads = (attempt_keys, holder_policy, noise), start_round(job)[1]
-        planned = PlannedRound(unstored_cohort, plan, device_classes, shard_indices, *setup)
-        await self._writer.open_round(snapshot, open_unchanged_round, planned, heads)
-        timer.end_step("commit")
-        logger.info("job %s: round %d opening seconds: %s", job.job_id, round_.round_id, timer)
+        keys = attempt_keys, holder_policy, noise
+        planned = PlannedRound(unstored_cohort, plan, device_classes, shard_indices, *keys)
+        return Opening(open_unchanged_round, planned, start_round(job)[1])
 
     async def _plan_round(
         self, job: Job, cohort: TrackedCohort, task: Task, manifest: bytes = b""
@@ -258,6 +296,7 @@ def _place_shards(snapshot: Snapshot, job: Job, cohort: TrackedCohort) -> tuple[
     other_rounds = [
         (heads, sizes[key] / (job.cohort_size * job.latest.model_size))
         for key, heads in snapshot.shard_heads.items()
+        if key != job.job_id
     ]
     # Jobs that open at the same moment do not see each other's shards.
     rotation = job.latest.version + sum(key < job.job_id for key in snapshot.jobs)

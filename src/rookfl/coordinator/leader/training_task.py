@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 from rookfl.coordinator.leader.budgets import BudgetPlanner
 from rookfl.coordinator.leader.classification import EarlyClassifier
@@ -13,7 +14,7 @@ from rookfl.coordinator.leader.preparation import (
 from rookfl.coordinator.leader.sum_protocols import ProtocolSelector
 from rookfl.coordinator.leader.task import Task, TaskPlan
 from rookfl.coordinator.leader.throttle import RoundThrottle
-from rookfl.coordinator.leader.writer import JobWriter
+from rookfl.coordinator.leader.writer import JobWriter, Opening
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.outliers import choose_relaxation
 from rookfl.core.aggregation.planning import add_averaging, count_cells, derive_plan, plan_round
@@ -40,6 +41,7 @@ class TrainingTask(Task):
         classifier: EarlyClassifier,
         preparer: VersionPreparer,
         select_protocol: ProtocolSelector,
+        prepare_opening: Callable[[Job], Opening | None],
     ) -> None:
         self._view = view
         self._writer = writer
@@ -48,6 +50,7 @@ class TrainingTask(Task):
         self._classifier = classifier
         self._preparer = preparer
         self._select_protocol = select_protocol
+        self._prepare_opening = prepare_opening
         self._throttle = RoundThrottle()
 
     def get_earliest_time(self, job: Job) -> float:
@@ -117,6 +120,18 @@ class TrainingTask(Task):
             return transitions.publish_round(current, sealed, record, progress, now, unix_time)
 
         puts = {format_record_key(job, record.version): record}
+        published = add_publication(self._view.snapshot.get_job(job.job_id))
+        if opening := published and self._prepare_opening(published):
+            open_round = opening.change
+
+            def add_both(current: Job) -> Job | None:
+                changed = add_publication(current)
+                return changed and open_round(changed)
+
+            await self._writer.open_round(
+                snapshot, opening._replace(change=add_both), puts, expected
+            )
+        # This writes nothing if that transaction has been applied.
         await self._writer.commit_change(snapshot, job.job_id, add_publication, puts, expected)
         timer.end_step("commit")
         logger.info("job %s: round %d publication seconds: %s", job.job_id, active.round_id, timer)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -15,7 +16,7 @@ from rookfl.core.aggregation.evaluation_rounds import (
     EvaluationReceipts,
 )
 from rookfl.core.records.quality import FleetEvaluation
-from rookfl.core.records.rounds import Round
+from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.gate_candidates import add_candidate
 from rookfl.core.rounds.guard import get_guard_state
@@ -31,6 +32,13 @@ from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import compute_digest
 
 logger = logging.getLogger(__name__)
+
+
+class Opening(NamedTuple):
+    # As for `JobWriter.commit_change`.
+    change: Callable[[Job], Job | None]
+    planned: PlannedRound
+    heads: Sequence[ShardHead]
 
 
 class JobWriter:
@@ -100,11 +108,12 @@ class JobWriter:
     async def open_round(
         self,
         snapshot: Snapshot,
-        change: Callable[[Job], Job | None],
-        planned: PlannedRound,
-        heads: Sequence[ShardHead],
+        opening: Opening,
+        puts: Mapping[str, object] | None = None,
+        expected: Mapping[str, bytes | None] | None = None,
     ) -> None:
         """The aggregators get the plan beside the transaction, which saves them a read of it."""
+        change, planned, heads = opening
         job_id, round_id, content = (
             heads[0].job_id,
             heads[0].round_id,
@@ -113,11 +122,12 @@ class JobWriter:
         request, digest = StagePlan(job_id, content), compute_digest(content)
         self._task_group.create_task(call_aggregators(self._view, self._transport, request))
         puts = {
+            **(puts or {}),
             records.format_shard_fence_key(job_id): round_id,
             records.format_plan_key(job_id, round_id): planned,
             **{records.format_head_key(h): structs.replace(h, plan_digest=digest) for h in heads},
         }
-        await self.commit_change(snapshot, job_id, change, puts)
+        await self.commit_change(snapshot, job_id, change, puts, expected)
 
     async def abandon_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
         """Retry while only the shards have changed since `snapshot`."""
@@ -219,13 +229,14 @@ def _log_transition(before: Job, after: Job) -> None:
             logger.info("job %s: round %d is invited", after.job_id, invited.round_id)
     if after.active_round == before.active_round:
         return
-    round_ = after.active_round or after.ended_rounds[-1]
-    logger.info(
-        "job %s: round %d is %s at version %d%s",
-        after.job_id,
-        round_.round_id,
-        round_.phase,
-        after.latest.version,
-        f": {round_.abandon_reason}" if round_.abandon_reason else "",
-        extra={"is_unlimited": after.latest != before.latest},
-    )
+    ended_rounds = after.ended_rounds[-1:] if records.has_ended_round(before, after) else []
+    for round_ in filter(None, [*ended_rounds, after.active_round]):
+        logger.info(
+            "job %s: round %d is %s at version %d%s",
+            after.job_id,
+            round_.round_id,
+            round_.phase,
+            after.latest.version,
+            f": {round_.abandon_reason}" if round_.abandon_reason else "",
+            extra={"is_unlimited": round_.phase is Phase.PUBLISHED},
+        )

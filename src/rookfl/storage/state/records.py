@@ -112,7 +112,17 @@ def list_obsolete_prefixes(before: Job, after: Job) -> list[str]:
         # This includes the plan of a round that `decode_job` has abandoned.
         plan_prefix = _format_plan_prefix(job_id)
         prefixes += [format_shard_fence_key(job_id), format_shard_prefix(job_id), plan_prefix]
+    elif before.active_round and after.active_round and has_ended_round(before, after):
+        # The next round overwrites the other keys, and etcd refuses to delete and put one key.
+        indices = range(after.active_round.shard_count, before.active_round.shard_count)
+        prefixes.append(format_plan_key(job_id, before.active_round.round_id))
+        prefixes += [format_shard_key(job_id, index) for index in indices]
     return prefixes
+
+
+def has_ended_round(before: Job, after: Job) -> bool:
+    ended, active = before.active_round, after.active_round
+    return ended is not None and (active is None or active.round_id != ended.round_id)
 
 
 def format_copy_key(key: str) -> str:
