@@ -10,6 +10,8 @@ from rookfl.coordinator.leader import steering
 from rookfl.core.devices.slots import MIN_PERIOD_SECONDS, Pacing
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.rounds.steering import PeriodController
+from rookfl.node.peers.selection import GetFleetRanks, GetRanksByJob, TakeSlots
+from rookfl.protocol.device import CheckIn
 from tests.state_machine.environment import Connection
 from tests.state_machine.invited_fleet import JOB_ID
 from tests.state_machine.scenarios import run_scenario
@@ -161,3 +163,33 @@ def test_member_sleeps_between_check_ins_but_not_through_its_opening():
 
     # A member sleeps only if two invited rounds still precede its own after a held check-in.
     run_fleet(check_fleet, work_seconds=6)
+
+
+def test_one_request_per_node_samples_the_fleets_of_all_jobs(monkeypatch):
+    call, requests, sampled_ids = Connection.call, [], set()
+    job_ids = [f"steered-{index}" for index in range(6)]
+
+    def record_call(connection, peer_url, request):
+        if peer_url == "aggregator-0":
+            requests.append(type(request))
+        return call(connection, peer_url, request)
+
+    def record_samples(job, samples, now):
+        sampled_ids.update([job.job_id] * any(samples))
+        return 0.0
+
+    async def check_cluster(environment):
+        check_ins = environment.hosts["aggregator-0"].service.check_ins
+        for job_id in job_ids:
+            await create_job(environment, job_id, CONFIG)
+        await asyncio.sleep(2)
+        await asyncio.gather(*(check_ins.check_in(key, "0", CheckIn()) for key in job_ids))
+        monkeypatch.setattr(Connection, "call", record_call)
+        await asyncio.sleep(10)
+        assert sampled_ids == set(job_ids)
+        rank_count = requests.count(GetRanksByJob) + requests.count(GetFleetRanks)
+        assert 0 < rank_count <= requests.count(TakeSlots) + 1
+
+    monkeypatch.setattr(PeriodController, "needs_idle_count", lambda *_: True)
+    monkeypatch.setattr(steering, "estimate_idle_count", record_samples)
+    run_scenario(check_cluster)

@@ -41,6 +41,7 @@ from rookfl.node.peers.selection import (
     GetDeferredDevices,
     GetFleetRanks,
     GetFleetSample,
+    GetRanksByJob,
     GetReadiness,
     ListSampledJobs,
     TakeSlots,
@@ -174,6 +175,13 @@ class Aggregator:
                     request.job_id, request.start_time
                 )
                 return msgspec.msgpack.encode(ranks)
+            case GetRanksByJob(job_ids, start_time):
+                report_ranks, jobs = (
+                    self.check_ins.fleet_sampler.report_ranks,
+                    self.view.snapshot.jobs,
+                )
+                samples = {key: report_ranks(key, start_time) for key in job_ids if key in jobs}
+                return msgspec.msgpack.encode(samples)
             case TakeSlots():
                 return msgspec.msgpack.encode(self.check_ins.candidates.take_slots(request.job_ids))
             case GetReadiness():

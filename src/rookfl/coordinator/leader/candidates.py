@@ -22,8 +22,8 @@ from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.selection import (
     GetCandidates,
     GetDeferredDevices,
-    GetFleetRanks,
     GetFleetSample,
+    GetRanksByJob,
     ListSampledJobs,
     TakeSlots,
 )
@@ -35,8 +35,8 @@ from rookfl.storage.state.view import ClusterView
 
 _REQUESTS_FOR_ALL = (
     GetDeferredDevices,
-    GetFleetRanks,
     GetFleetSample,
+    GetRanksByJob,
     ListSampledJobs,
     TakeSlots,
 )

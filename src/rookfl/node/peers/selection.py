@@ -43,6 +43,16 @@ class GetFleetRanks(PollRequest, frozen=True):
     start_time: float | None = None
 
 
+class GetRanksByJob(PollRequest, frozen=True):
+    """To an aggregator. The reply has that of `GetFleetRanks` for each of these jobs that it has.
+
+    Leaders of format 7 send only this one.
+    """
+
+    job_ids: list[str]
+    start_time: float
+
+
 class TakeSlots(PollRequest, frozen=True):
     """To an aggregator. The reply has the `SlotReport` of each of these jobs that has one."""
 
