@@ -97,6 +97,20 @@ def test_leader_that_reaches_no_peer_of_a_role_resigns(role):
     run_scenario(check_cluster)
 
 
+def test_leader_that_reaches_no_coordinator_is_replaced_before_its_store_fails():
+    async def check_cluster(environment):
+        view, leader = environment.get_hosts("aggregator")[0].view, get_snapshot(environment).leader
+        hosts = environment.get_hosts("coordinator")
+        environment.blocked_links |= {(get_node_name(leader.instance), h.name) for h in hosts}
+        async with run_jobs(environment, JOB_ID):
+            while not ((active := get_job(environment).active_round) and active.sealed_at):
+                await view.events.changed.wait()
+            await asyncio.sleep(9 * view.timeout_seconds)
+            assert get_snapshot(environment).get_job_leader(JOB_ID) != leader
+
+    run_scenario(check_cluster)
+
+
 @pytest.mark.parametrize("key", ["state/jobs/failing", "state/shards/failing/00"])
 def test_undecodable_record_blocks_only_its_job(key):
     async def check_cluster(environment):

@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
-from rookfl.core.records.identifiers import BlobId
+from rookfl.core.records.identifiers import BlobId, Role
 from rookfl.core.rounds.nodes import Node
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.downloads import GetBlob
@@ -47,9 +47,9 @@ async def find_unreachable_peers(view: ClusterView, transport: PeerTransport) ->
 
 
 async def report_unreachable_peers(
-    view: ClusterView, transport: PeerTransport, has_failing_job: Callable[[], bool]
+    view: ClusterView, transport: PeerTransport, list_suspect_roles: Callable[[], Collection[Role]]
 ) -> None:
-    """Keep a coordinator's `unreachable_instances` current. Only a failing job starts probes.
+    """Keep a coordinator's `unreachable_instances` current. Only suspect roles get probes.
 
     A probe has the timeout of a job's requests to that peer. With a shorter one, a late reply would
     move a job. With a longer one, a job whose every request times out would stay.
@@ -82,9 +82,10 @@ async def report_unreachable_peers(
                 # Without etcd, it is unknown which peers are live.
                 for task in probes.values():
                     task.cancel()
-            elif has_failing_job():
+            elif roles := list_suspect_roles():
                 for node in _list_peers(view):
-                    probes[node] = probes.get(node) or tasks.create_task(probe_until_reply(node))
+                    if node.role in roles and node not in probes:
+                        probes[node] = tasks.create_task(probe_until_reply(node))
 
 
 def is_leader_partitioned(snapshot: Snapshot, node: Node, job_id: str | None = None) -> bool:

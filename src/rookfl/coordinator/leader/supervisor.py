@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 
 from msgspec import structs
 
@@ -22,6 +23,7 @@ _IDLE_POLL_SECONDS = 30.0
 # In multiples of node_timeout_seconds. Requests fail for a shorter time during any failover.
 _MAX_FAILURE_FACTOR = 2
 _ABANDON_TIMEOUT_FACTOR = 30
+_SLOW_STEP_FACTOR = 5
 
 
 class JobSupervisor:
@@ -38,10 +40,17 @@ class JobSupervisor:
         self._failing_since: float | None = None
         # The same for unexpected errors only. A wait, as for storage, is no evidence of a defect.
         self._defect_since: float | None = None
+        self._step_started_at = math.inf
 
     @property
     def is_failing(self) -> bool:
         return self._failing_since is not None
+
+    @property
+    def is_slow(self) -> bool:
+        """A store fails only after several timeouts in a row."""
+        seconds = self._loop.time() - self._step_started_at
+        return seconds > _SLOW_STEP_FACTOR * self._view.timeout_seconds
 
     def wake(self) -> None:
         self._woken.set()
@@ -63,7 +72,11 @@ class JobSupervisor:
 
     async def _run_step(self, snapshot: Snapshot, job: Job) -> None:
         self._view.check_connection()
-        await self._driver.run_step(snapshot, job)
+        self._step_started_at = self._loop.time()
+        try:
+            await self._driver.run_step(snapshot, job)
+        finally:
+            self._step_started_at = math.inf
         self._failing_since = self._defect_since = None
         if self._has_changed(job):
             return

@@ -9,6 +9,7 @@ from rookfl.coordinator.leader.fleet_collector import FleetCollector
 from rookfl.coordinator.leader.steering import PaceSteering
 from rookfl.coordinator.leader.supervisor import JobSupervisor
 from rookfl.coordinator.rolling_upgrade import find_unupgraded_coordinator
+from rookfl.core.records.identifiers import Role
 from rookfl.core.rounds.nodes import Leader
 from rookfl.node.peers.transport import PeerTransport
 from rookfl.node.reachability import report_unreachable_peers
@@ -46,12 +47,16 @@ class JobTerms:
             tasks.create_task(FleetCollector(view, self._transport).run())
             view.events.listeners.append(self._observe_snapshot)
             try:
-                await report_unreachable_peers(view, self._transport, self._has_failing_job)
+                await report_unreachable_peers(view, self._transport, self._list_suspect_roles)
             finally:
                 view.events.listeners.remove(self._observe_snapshot)
 
-    def _has_failing_job(self) -> bool:
-        return any(term.supervisor.is_failing for term in self._terms.values())
+    def _list_suspect_roles(self) -> list[Role]:
+        supervisors = [term.supervisor for term in self._terms.values()]
+        if any(supervisor.is_failing for supervisor in supervisors):
+            return ["coordinator", "aggregator"]
+        # An overload slows steps too, and the aggregators' probes have a short timeout.
+        return ["coordinator"] if any(supervisor.is_slow for supervisor in supervisors) else []
 
     def _observe_snapshot(self, snapshot: Snapshot) -> None:
         nodes = snapshot.live_nodes, snapshot.get_ready_nodes(), snapshot.format_version
