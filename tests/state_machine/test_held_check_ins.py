@@ -119,7 +119,10 @@ def test_remaining_members_of_departed_cohorts_form_the_next_cohort(monkeypatch)
         # No device has a further slot.
         monkeypatch.setattr(PeriodController, "update_pacing", lambda *_: Pacing(1e6))
         await fleet.wait_until(lambda job: job.pacing.period_seconds == 1e6)
-        job = await fleet.wait_for_invitations(2)
+        await fleet.wait_for_invitations(2)
+        # A member that leaves during its prefetch counts as present until that is overdue.
+        await asyncio.sleep(1)
+        job = fleet.job
         count = CONFIG.quorum - 1
         kept_ids = {key for item in job.invited_rounds for key in fleet.list_members(item)[:count]}
         active_ids = set(fleet.list_members(job.active_round))
