@@ -54,8 +54,8 @@ def install_load(socket_count):
     """Keep sockets ready whose turns block an aggregator's event loop as a handshake does."""
     create_scheduler = Scheduler.__init__
 
-    def create_busy_scheduler(scheduler):
-        create_scheduler(scheduler)
+    def create_busy_scheduler(scheduler, *arguments):
+        create_scheduler(scheduler, *arguments)
         for _ in range(socket_count):
             scheduler.requests.add_socket(
                 os.eventfd(1), select.EPOLLIN, lambda _: time.sleep(HANDSHAKE_SECONDS)
