@@ -358,7 +358,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [damaged-stored-update-is-published](bugs/damaged-stored-update-is-published.md): A damaged stored update was uploaded and published
 - [damaged-sum-makes-backup-unrestorable](bugs/damaged-sum-makes-backup-unrestorable.md): One damaged sum made a whole backup unrestorable
 - [dashboard-cuts-off-restored-version](bugs/dashboard-cuts-off-restored-version.md): The dashboard cuts off a restored job's version
+- [dashboard-loses-reader-position](bugs/dashboard-loses-reader-position.md): The dashboard loses the reader's position, selection and focus
 - [dashboard-misleading-states](bugs/dashboard-misleading-states.md): The dashboard misstates five things
+- [dashboard-overview-mislabels-values](bugs/dashboard-overview-mislabels-values.md): The overview shows one version's accuracy beside another's number, and a staged release like a full one
 - [dashboard-shows-one-figure-as-another](bugs/dashboard-shows-one-figure-as-another.md): The dashboard shows one figure as another
 - [dashboard-shows-private-strata](bugs/dashboard-shows-private-strata.md): The dashboard showed a private job's strata to viewers
 - [decay-fit-error-is-amplified](bugs/decay-fit-error-is-amplified.md): The error of the weight decay's fit was amplified in unused rows
