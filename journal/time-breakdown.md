@@ -301,3 +301,8 @@ The floor of the added wait is about 8 s: 3.5 s until the loss is detected and t
 Since deead80c, over a hundred bug fixes have changed the rounds, the first download and the coordinators. Loopback has neither the regions nor enough cores for the phones, so it cannot tell
 **what the fixes cost the main job, what a phone waits for between the opening and the end of its download, and what the leader waits for between 90% of the uploads and the close.**
 That needs the machines of [the method](#method), with one run of each build, and profiles of a few nodes.
+
+## The tenth question
+
+The optimizer now runs in a worker process, and the sums cross the regions once per region. A sixth of the cohorts does not load the coordinators, and the full size needs ten times one machine's cores.
+**What do the two changes gain beside 23 other jobs, and which step is the longest now?** That needs the eighth question's machines, with a fourth core for the phones, for one run without a fault.
