@@ -306,3 +306,8 @@ That needs the machines of [the method](#method), with one run of each build, an
 
 The optimizer now runs in a worker process, and the sums cross the regions once per region. A sixth of the cohorts does not load the coordinators, and the full size needs ten times one machine's cores.
 **What do the two changes gain beside 23 other jobs, and which step is the longest now?** That needs the eighth question's machines, with a fourth core for the phones, for one run without a fault.
+
+## The eleventh question
+
+An open round's devices are now served before the next cohorts, and the first round competes with fewer of them. Loopback has no link that fills.
+**Did the wait for the download and the late first round go?** That needs the ninth question's machines, for one run.
