@@ -63,7 +63,7 @@ def test_leader_sends_no_blob_without_a_fault(monkeypatch):
 
 
 @pytest.mark.parametrize("is_follower_slow", [False, True])
-def test_only_a_majority_derives_unless_one_of_it_is_slow(monkeypatch, is_follower_slow):
+def test_only_a_majority_derives_and_a_slow_follower_is_replaced(monkeypatch, is_follower_slow):
     derive, names = VersionDeriver._run_derivation, defaultdict(set)
 
     async def record_derivation(deriver, job, *arguments):
@@ -76,8 +76,22 @@ def test_only_a_majority_derives_unless_one_of_it_is_slow(monkeypatch, is_follow
     monkeypatch.setattr(VersionDeriver, "_run_derivation", record_derivation)
     versions = record_stored_versions(monkeypatch)
     publish_versions(monkeypatch, keep_reply)
-    assert [len(names[n]) for n in (1, 2, 3)] == ([2, 3, 3] if is_follower_slow else [2, 2, 2])
+    assert [len(names[n]) for n in (1, 2, 3)] == [2, 2, 2]
+    assert (names[1] != names[2] == names[3]) if is_follower_slow else names[1] == names[3]
     assert set(versions) == ({1} if is_follower_slow else set())
+
+
+def test_every_coordinator_derives_once_each_follower_has_been_slow(monkeypatch):
+    store_version, names = VersionDeriver.store_version, defaultdict(set)
+
+    async def store_slowly(deriver, request):
+        names[request.round_id].add(deriver._view.node.name)
+        await asyncio.sleep(1.5)
+        return await store_version(deriver, request)
+
+    monkeypatch.setattr(VersionDeriver, "store_version", store_slowly)
+    publish_versions(monkeypatch, keep_reply)
+    assert [len(names[round_id]) for round_id in sorted(names)[:3]] == [1, 1, 2]
 
 
 @pytest.mark.parametrize("is_stored_plan", [False, True])

@@ -34,8 +34,10 @@ from rookfl.tensors import Buffer
 
 logger = logging.getLogger(__name__)
 
-# For this long after a slow or failed publication, every coordinator derives each version.
-_LATENESS_SECONDS = 60.0
+# For this long after a failed store, every coordinator derives each version.
+_FAILURE_SECONDS = 60.0
+# For this long, other followers replace one whose confirmation was late (journal/round-bytes.md).
+_LATENESS_SECONDS = 120.0
 # In multiples of node_timeout_seconds.
 _MAX_HEDGE_FACTOR = 5
 # For this long, a follower may reply that it is still deriving or writing a version.
@@ -72,8 +74,10 @@ class BlobReplicator:
         self._transport = transport
         self._store = store
         self._configured_urls = coordinator_urls
-        # The local time of the last slow or failed publication.
-        self._late_at = -math.inf
+        # The local time of the last failed store.
+        self._failed_at = -math.inf
+        # By coordinator name: the local time at which it last missed a confirmation.
+        self._late_times: dict[str, float] = {}
         # By coordinator name.
         self._transfer_slots = defaultdict[str, asyncio.Semaphore](
             partial(asyncio.Semaphore, _MAX_CONCURRENT_TRANSFER_COUNT)
@@ -271,16 +275,32 @@ class BlobReplicator:
 
         request = msgspec.structs.replace(request, max_wait_seconds=self._view.timeout_seconds)
         urls, names = self._coordinator_urls, self._rank_names(job)
-        is_late = asyncio.get_running_loop().time() <= self._late_at + _LATENESS_SECONDS
+        majority = names[: len(names) // 2 + 1]
+        has_failed_store = asyncio.get_running_loop().time() <= self._failed_at + _FAILURE_SECONDS
+        needs_all = has_failed_store or self._get_recent_late_times().keys() & majority
         # If most coordinators are late, more derivations would only delay them further.
-        if not is_late or self._view.snapshot.are_coordinators_overloaded:
-            names = names[: len(names) // 2 + 1]
+        if not needs_all or self._view.snapshot.are_coordinators_overloaded:
+            names = majority
         return {name: start_task(request_derivation(urls[name])) for name in names[1:]}
 
     def _rank_names(self, job: Job) -> list[str]:
-        """Return every coordinator's name, starting with this one's."""
-        ranked = (node.name for node in self._view.snapshot.rank_coordinators(job.job_id))
+        """Return every coordinator's name, starting with this one's and the timely followers'."""
+        snapshot, late_times = self._view.snapshot, self._get_recent_late_times()
+        ready_nodes = snapshot.get_ready_nodes()
+        nodes = sorted(
+            snapshot.rank_coordinators(job.job_id),
+            key=lambda node: (
+                node.instance not in ready_nodes,
+                snapshot.get_impairment(node) is not None,
+                late_times.get(node.name, -math.inf),
+            ),
+        )
+        ranked = (node.name for node in nodes)
         return list(dict.fromkeys([self._view.node.name, *ranked, *self._configured_urls]))
+
+    def _get_recent_late_times(self) -> dict[str, float]:
+        start_time = asyncio.get_running_loop().time() - _LATENESS_SECONDS
+        return {name: time for name, time in self._late_times.items() if time > start_time}
 
     async def store_publication(
         self, job: Job, publication: Publication, confirmations: Confirmations | None = None
@@ -310,7 +330,12 @@ class BlobReplicator:
                     raise UnavailableError(f"{name} has derived another version")
                 return {stored.instance}
 
-            methods = [partial(get_confirmation), partial(self.store_blobs, name, job, publication)]
+            async def send_blobs() -> set[str]:
+                if name in (confirmations or ()):
+                    self._late_times[name] = loop.time()
+                return await self.store_blobs(name, job, publication)
+
+            methods = [get_confirmation, send_blobs]
             [instances, *_] = await call_hedged(
                 lambda method: method(),
                 methods if name in (confirmations or ()) else methods[1:],
@@ -329,12 +354,8 @@ class BlobReplicator:
             )
         except UnavailableError:
             # The version may outlive its checkpoints and this leader, so all should have it.
-            self._late_at = loop.time()
+            self._failed_at = loop.time()
             raise
-        # More derivers would not help if the late ones have still beaten the hedged requests.
-        tasks = (confirmations or {}).values()
-        if is_minimal and any(has_failed(task) or not task.done() for task in tasks):
-            self._late_at = loop.time()
         return dict(results)
 
     async def store_blobs(self, name: str, job: Job, publication: Publication) -> set[str]:
