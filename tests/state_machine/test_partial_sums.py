@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from rookfl.aggregator.shards import shard
+from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import derivation
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.rounds import Phase
@@ -50,6 +51,10 @@ def treat_job_as_large(monkeypatch):
     monkeypatch.setattr(shard, "_MIN_DEFERRED_SIZE", 0)
 
 
+def commit_only_at_close(state, now):
+    return 0.0 if state.is_urgent else None
+
+
 def run_rounds(monkeypatch, change_reply=keep_reply):
     """Return each peer request with its source and target, of rounds that lose no update."""
     call, calls, rounds = Connection.call, [], []
@@ -62,9 +67,6 @@ def run_rounds(monkeypatch, change_reply=keep_reply):
     async def check_cluster(environment):
         await create_job(environment, JOB_ID, BUDGETED_CONFIG)
         rounds.extend(await Fleet(environment).wait_for_rounds(ROUND_COUNT))
-
-    def commit_only_at_close(state, now):
-        return 0.0 if state.is_urgent else None
 
     monkeypatch.setattr(Connection, "call", record_call)
     monkeypatch.setattr(shard, "get_commit_delay", commit_only_at_close)
@@ -115,6 +117,8 @@ def test_reducer_fetches_each_slice_if_a_partial_sum_is_unusable(monkeypatch, fa
 def test_checksum_rejects_a_corrupt_partial_sum(monkeypatch):
     async def change_reply(request, reply):
         item = msgspec.msgpack.decode(reply, type=PartialSum)
+        if not item.digests:
+            return reply
         content = memoryview(await flip_bit(request, item.content))
         return msgspec.msgpack.encode(msgspec.structs.replace(item, content=content))
 
@@ -164,3 +168,39 @@ def test_schedules_with_partial_sums_keep_every_invariant(first_seed):
     for seed in range(first_seed, first_seed + 15):
         print(f"seed {seed}")
         assert len(run_schedule(seed, device_count=12, aggregator_counts=(4, 5, 6)).versions) > 1
+
+
+@pytest.mark.parametrize("fault", ["kill", "no_replica"])
+def test_derived_version_is_published_although_an_owner_never_commits(monkeypatch, fault):
+    """Its store outlasts both the detection of the owner's death and the drain's timeout."""
+    store_publication, replicate = (
+        BlobReplicator.store_publication,
+        CheckpointStore.replicate_checkpoint,
+    )
+    stored_digests, environments = [], []
+
+    async def store_slowly(replicator, job, publication, *arguments):
+        if job.active_round:
+            stored_digests.append(publication.record.manifest_digest)
+            if fault == "kill":
+                environments[0].hosts["aggregator-5"].process.kill()
+            await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
+        return await store_publication(replicator, job, publication, *arguments)
+
+    async def replicate_unless_stalled(store, *arguments):
+        if store._view.node.name == "aggregator-5":
+            await asyncio.Future()
+        return await replicate(store, *arguments)
+
+    async def check_cluster(environment):
+        environments.append(environment)
+        await create_job(environment, JOB_ID, BUDGETED_CONFIG)
+        ended, *_ = await Fleet(environment).wait_for_rounds(1)
+
+        assert (ended.phase, ended.update_count) == (Phase.PUBLISHED, FINISHER_COUNT)
+        assert len(stored_digests) == 1
+
+    monkeypatch.setattr(BlobReplicator, "store_publication", store_slowly)
+    monkeypatch.setattr(CheckpointStore, "replicate_checkpoint", replicate_unless_stalled)
+    monkeypatch.setattr(shard, "get_commit_delay", commit_only_at_close)
+    run_scenario(check_cluster, aggregator_count=AGGREGATOR_COUNT)

@@ -43,6 +43,8 @@ logger = logging.getLogger(__name__)
 _MAX_RECORD_AGE_SECONDS = 10.0
 # In multiples of node_timeout_seconds: how long the seal waits for a version in preparation.
 _SEAL_DEFERRAL_FACTOR = 2
+# The same for one that only awaits its store. A seal without one shard's last commit discards it.
+_STORE_DEFERRAL_FACTOR = 5
 
 
 class PreparedVersion(NamedTuple):
@@ -76,6 +78,8 @@ class VersionPreparer:
         self._early_round: Round | None = None
         # Those from which `_early_task` derives, once every owner has answered.
         self._early_digests: list[str | None] | None = None
+        # The round whose version this node has derived last.
+        self._derived_round: Round | None = None
         self._staged_digest = ""
         self._staging_task: asyncio.Task[dict[str, bytes]] | None = None
 
@@ -105,11 +109,15 @@ class VersionPreparer:
         is_closed = self._early_round == active and self._early_digests
         if not (task and is_closed and is_derived_in_parallel(job)):
             return None
-        end_time = active.phase_started_at + _SEAL_DEFERRAL_FACTOR * view.timeout_seconds
         while not task.done():
             heads = view.snapshot.shard_heads.get(job.job_id, ())
-            has_live_owners = all(head.owner in view.snapshot.live_nodes for head in heads)
-            if not has_live_owners or view.clock.get_time() >= end_time:
+            if self._derived_round == active:
+                factor = _STORE_DEFERRAL_FACTOR
+            elif all(head.owner in view.snapshot.live_nodes for head in heads):
+                factor = _SEAL_DEFERRAL_FACTOR
+            else:
+                return None
+            if view.clock.get_time() >= active.phase_started_at + factor * view.timeout_seconds:
                 return None
             await asyncio.wait([task], timeout=view.poll_seconds)
         if has_failed(task):
@@ -178,6 +186,7 @@ class VersionPreparer:
                 job, heads, value_count, self._plugin_process
             )
             timer.end_step("derive")
+            self._derived_round = active
             derived_at = self._view.get_unix_time()
             record = transitions.set_publication_time(publication.record, derived_at)
             record = set_copy_spacing(record, active.budget)
