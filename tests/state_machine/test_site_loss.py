@@ -53,7 +53,7 @@ def test_shard_does_not_move_to_an_aggregator_that_is_about_to_time_out():
         owner_names = [get_node_name(head.owner) for head in heads]
         [idle_name] = {host.name for host in environment.get_hosts("aggregator")} - {*owner_names}
         environment.hosts[owner_names[0]].process.kill()
-        await asyncio.sleep(0.3 * NODE_TIMEOUT_SECONDS)
+        await asyncio.sleep(0.15 * NODE_TIMEOUT_SECONDS)
         environment.hosts[idle_name].process.kill()
         await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
 
