@@ -23,7 +23,7 @@ from rookfl.http_server.server import Handler, serve_requests
 from rookfl.node.config import AggregatorConfig, ListenerConfig
 from rookfl.node.runtime import create_runtime
 from rookfl.system.jit.compilation import compile_durably
-from rookfl.system.process.memory import collect_garbage
+from rookfl.system.process.memory import collect_garbage, fill_block_cache
 
 
 async def run_aggregator(config: AggregatorConfig, role: Role = "aggregator") -> None:
@@ -76,6 +76,7 @@ async def run_aggregator(config: AggregatorConfig, role: Role = "aggregator") ->
         )
         if not is_selector:
             compile_durably(*kernels)
+            fill_block_cache()
         # A full collection would scan the compiler's objects too, and stall every request.
         gc.freeze()
         async with (

@@ -101,7 +101,10 @@ def declare_global_options(
 
 
 def run_cli() -> None:
-    if sys.argv[1:2] in (["aggregator"], ["selector"]):
+    if sys.argv[1:2] == ["aggregator"]:
+        # Small objects between each version's buffers would fragment a shared heap.
+        restart_with_tuned_allocator("pymalloc")
+    elif sys.argv[1:2] == ["selector"]:
         restart_with_tuned_allocator()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")

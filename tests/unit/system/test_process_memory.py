@@ -88,3 +88,36 @@ def test_process_restarts_once_and_keeps_the_operators_tunables(tunables, expect
     environment = os.environ | {"GLIBC_TUNABLES": tunables}
     output = subprocess.check_output([sys.executable, "-c", script], env=environment, text=True)
     assert output.splitlines() == expected_starts
+
+
+MEASURE_FRAGMENTATION = """
+import ctypes, sys, psutil
+from rookfl.system.process import memory
+
+memory.restart_with_tuned_allocator("pymalloc")
+memory.configure_allocator()
+library = ctypes.CDLL(None)
+library.malloc.restype = library.realloc.restype = ctypes.c_void_p
+process = psutil.Process()
+process.memory_info()
+if sys.argv[1] == "True":
+    memory.fill_block_cache()
+initial_size = process.memory_info().vms
+for index in range(60):
+    size = 2**20 + 16 * index
+    model = ctypes.c_void_p(library.malloc(size))
+    # A reply's buffer shrinks in place, so the cache gets a block that it has not handed out.
+    buffer = ctypes.c_void_p(library.malloc(size))
+    library.free(ctypes.c_void_p(library.realloc(buffer, 24 + 16 * index)))
+    library.free(model)
+print(process.memory_info().vms - initial_size)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="the cache is glibc's")
+@pytest.mark.parametrize("is_filled", [False, True])
+def test_filled_block_cache_keeps_no_freed_buffer_from_merging(is_filled):
+    environment = os.environ | {"GLIBC_TUNABLES": ""}
+    command = [sys.executable, "-c", MEASURE_FRAGMENTATION, str(is_filled)]
+    growth_size = int(subprocess.check_output(command, env=environment))
+    assert (growth_size < 30 * 2**20) == is_filled

@@ -20,6 +20,8 @@ _MIN_MAPPED_SIZE = 4 * 2**20
 _MAX_RETAINED_SIZE = 2**30
 # Freed blocks of each small size that a thread keeps. The default is 7.
 _CACHE_TUNABLE, _CACHED_BLOCK_COUNT = "glibc.malloc.tcache_count", 300
+# The largest request of each size that this cache has, on a 64-bit machine.
+_CACHED_SIZES = range(24, 1033, 16)
 # The heap asks for transparent huge pages. A glibc before 2.35 ignores it.
 _HUGE_PAGE_SETTING = "glibc.malloc.hugetlb=1"
 # The entry of getauxval(3) that is set if the executable has capabilities or is setuid.
@@ -30,27 +32,41 @@ _COLLECTION_INTERVAL_SECONDS = 5.0
 _COLLECTED_GENERATIONS = (0,) * 11 + (2,)
 
 
-def create_allocator_environment() -> dict[str, str]:
+def create_allocator_environment(python_allocator: str = "malloc") -> dict[str, str]:
     """Return the variables to add for a process whose allocator keeps small blocks.
 
     Each TLS connection frees hundreds of them. glibc would merge them into blocks of many sizes,
-    and search those lists in every large allocation (journal/server-cpu.md). Python's objects share
-    that heap and its huge pages (journal/member-cost.md). These settings are read only at start-up.
+    and search those lists in every large allocation (journal/server-cpu.md). By default Python's
+    objects share that heap and its huge pages (journal/member-cost.md). These settings are read
+    only at start-up.
     """
     tunables = os.environ.get("GLIBC_TUNABLES", "")
     if _CACHE_TUNABLE in tunables or platform.libc_ver()[0] != "glibc":
         return {}
     settings = f"{_HUGE_PAGE_SETTING}:{_CACHE_TUNABLE}={_CACHED_BLOCK_COUNT}:{tunables}"
-    allocator = os.environ.get("PYTHONMALLOC", "malloc")
+    allocator = os.environ.get("PYTHONMALLOC", python_allocator)
     return {"GLIBC_TUNABLES": settings.rstrip(":"), "PYTHONMALLOC": allocator}
 
 
-def restart_with_tuned_allocator() -> None:
+def restart_with_tuned_allocator(python_allocator: str = "malloc") -> None:
     """Replace this process with one that has `create_allocator_environment`."""
-    variables = create_allocator_environment()
+    variables = create_allocator_environment(python_allocator)
     # glibc removes the variable from a secure process, which would then restart forever.
     if variables and not ctypes.CDLL(None).getauxval(ctypes.c_ulong(_AT_SECURE)):
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | variables)
+
+
+def fill_block_cache() -> None:
+    """Fill this thread's cache with adjacent blocks (journal/process-memory.md).
+
+    It would otherwise fill over thousands of rounds, with blocks from all over the heap, each of
+    which keeps its free neighbors from merging. It stays full only if Python's objects bypass it.
+    """
+    if platform.libc_ver()[0] == "glibc":
+        library = ctypes.CDLL(None)
+        library.malloc.restype, library.free.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+        for address in list(map(library.malloc, list(_CACHED_SIZES) * _CACHED_BLOCK_COUNT)):
+            library.free(address)
 
 
 def configure_allocator() -> None:
