@@ -594,6 +594,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [privacy-plan-prints-refused-job](bugs/privacy-plan-prints-refused-job.md): `privacy plan` printed a job file that `job create` refused
 - [private-evaluation-counts-nan-as-midrange](bugs/private-evaluation-counts-nan-as-midrange.md): A private evaluation counted devices without a value as the middle of the range
 - [private-evaluation-miscounts-invalid-values](bugs/private-evaluation-miscounts-invalid-values.md): A private evaluation was biased if slow devices lacked a metric
+- [private-gate-names-insufficient-values](bugs/private-gate-names-insufficient-values.md): A private gate's refusal named a cohort and a tolerance that did not suffice
 - [private-gate-passes-nan-model](bugs/private-gate-passes-nan-model.md): A private gate released a model that gave NaN on 2.5% of the devices
 - [private-guard-confirms-harm](bugs/private-guard-confirms-harm.md): A private guard took an inconclusive check for a confirmation
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies

@@ -299,6 +299,8 @@ def _check_failure_counts(gate: Gate, scores: MetricScores, min_size: float) -> 
     # Failures that are independent of the model are equally frequent for both.
     random_count = min(overall.candidate_failure_count, overall.measured_failure_count or 0)
     random_rate = min(random_count / _count_compared_devices(overall), _MAX_RANDOM_FAILURE_RATE)
+    # One remedy must decide every tested group, since a private job's device scores only once.
+    noise_cause, cohort_factor, tolerance, has_tolerance = "", 0.0, 0.0, True
     for name, counts in scores.counts.items():
         if counts.invited_count < min_size:
             continue
@@ -313,24 +315,25 @@ def _check_failure_counts(gate: Gate, scores: MetricScores, min_size: float) -> 
         bound = added_count + _compute_noise_margin(counts, _INTERVAL_TAIL)
         if added_count > limit:
             yield f"is missing, not finite or out of range on {added_count} more devices{scope}"
-        elif deviation and bound > max_share * device_count:
-            cohort_factor = _compute_resolvable_share(counts) / max_share
-            cohort_size = math.ceil(cohort_factor * overall.invited_count)
-            remedy = (
-                f"raise cohort_size to {cohort_size}" if cohort_factor > 1 else "evaluate again"
-            )
-            if bound < device_count:
-                tolerance = math.floor(1000 * bound / device_count / factor + 1) / 1000
-                remedy += f", or accept that many with this evaluation and tolerance {tolerance:g}"
-            yield (
-                f"may be missing, not finite or out of range on over {100 * max_share:g}% of the "
-                f"devices{scope}: the key holders' noise allows {bound:.0f} of {device_count} "
-                f"({remedy})"
-            )
-        else:
-            continue
-        if counts is overall:
-            return
+            if counts is overall:
+                return
+        elif deviation:
+            cohort_factor = max(cohort_factor, _compute_resolvable_share(counts) / max_share)
+            if bound > max_share * device_count:
+                tolerance = max(tolerance, bound / device_count / factor)
+                has_tolerance &= bound < device_count
+                noise_cause = noise_cause or (
+                    f"may be missing, not finite or out of range on over {100 * max_share:g}% of "
+                    f"the devices{scope}: the key holders' noise allows {bound:.0f} of "
+                    f"{device_count}"
+                )
+    if noise_cause:
+        cohort_size = math.ceil(cohort_factor * overall.invited_count)
+        remedy = f"raise cohort_size to {cohort_size}" if cohort_factor > 1 else "evaluate again"
+        if has_tolerance:
+            tolerance = math.floor(1000 * tolerance + 1) / 1000
+            remedy += f", or accept that many with this evaluation and tolerance {tolerance:g}"
+        yield f"{noise_cause} ({remedy})"
 
 
 def _compute_noise_margin(counts: GroupCounts, tail_probability: float) -> float:

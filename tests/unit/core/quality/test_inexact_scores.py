@@ -151,6 +151,21 @@ def test_each_remedy_for_a_noisy_failure_count_lets_a_better_model_pass():
     assert pass_count >= 4
 
 
+def test_remedy_for_a_noisy_overall_count_also_decides_each_locale():
+    config, pass_count = GATED_JOB.config, 0
+    for seed in range(5):
+        devices = create_devices(1000, "en", 1.0, 6.0) + create_devices(200, "de", 1.0, 6.0)
+        evaluation = evaluate(GATED_JOB, devices, np.random.default_rng(seed))
+        [failure] = list_gate_failures(Gate(), evaluation, config)
+        assert "of the devices: the key holders' noise" in failure
+        size, tolerance = re.search(r"cohort_size to (\d+), .* tolerance (.*)\)", failure).groups()
+        assert list_gate_failures(Gate(tolerance=float(tolerance)), evaluation, config) == []
+        devices *= math.ceil(int(size) / len(devices))
+        evaluation = evaluate(GATED_JOB, devices, np.random.default_rng(seed))
+        pass_count += not list_gate_failures(Gate(), evaluation, config)
+    assert pass_count >= 4
+
+
 GUARDED_TABLE = SECURE | {"metrics": {"loss": [0, 100], "accuracy": [0, 1]}}
 NOISY_JOB = create_job(GUARDED_TABLE, epsilon=2, min_separation=50)
 BASELINE = {"loss": 5.0, "accuracy": 0.2}
