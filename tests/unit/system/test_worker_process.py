@@ -8,10 +8,12 @@ import signal
 import threading
 from functools import partial
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
 
+from rookfl.core.records.manifest import UpdateEntry
 from rookfl.system.process import worker_main
 from rookfl.system.process.worker import WorkerProcess
 from testkit.waiting import poll_until, wait_until
@@ -47,6 +49,9 @@ async def test_results_errors_and_logs_reach_the_caller(caplog):
         process_id = await wait_for_worker(process)
         calls = (process.call_function(partial(asyncio.sleep, 0, value)) for value in values)
         np.testing.assert_equal(await asyncio.gather(*calls), values)
+        entry = UpdateEntry("p", "u", "en/0", 1, 1, 1.0, 1.0, 0)
+        copy = await process.call_function(partial(asyncio.sleep, 0, entry))
+        assert msgspec.json.encode(copy) == msgspec.json.encode(entry)
         with pytest.raises(ValueError, match="invalid literal"):
             await process.call_function(create_call(int, "x"))
         with pytest.raises(TimeoutError):

@@ -12,6 +12,7 @@ import socket
 from collections.abc import Callable
 from typing import Any
 
+from rookfl.system.serialization.pickling import StructPickler
 from rookfl.system.tasks import start_daemon_thread
 
 _BUFFER_SIZE = 4 * 2**20
@@ -65,7 +66,7 @@ class ObjectChannel:
 
         def write_objects() -> None:
             while (message := self._outbox.get()) is not None:
-                pickle.dump(message, self._file, pickle.HIGHEST_PROTOCOL)
+                StructPickler(self._file, pickle.HIGHEST_PROTOCOL).dump(message)
                 del message
 
         threads = map(start_daemon_thread, (read_objects, write_objects))
