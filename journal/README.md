@@ -845,6 +845,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [withdrawal-serves-flagged-release](bugs/withdrawal-serves-flagged-release.md): A withdrawal returns some apps to a flagged version
 - [withdrawal-serves-same-bytes-with-controls](bugs/withdrawal-serves-same-bytes-with-controls.md): A withdrawal serves the withdrawn bytes if one copy has control variates
 - [withdrawal-serves-unscored-release](bugs/withdrawal-serves-unscored-release.md): A withdrawal served a gated model to devices that its gate omitted
+- [worker-derives-other-manifest](bugs/worker-derives-other-manifest.md): A step in the worker process had another manifest digest
 - [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
 - [wrong-wall-clock-drops-webhook-events](bugs/wrong-wall-clock-drops-webhook-events.md): A wrong wall clock dropped webhook events without an attempt
 - [young-model-accepts-weights](bugs/young-model-accepts-weights.md): A young model accepted the uploaded weights of a new app version
