@@ -30,6 +30,8 @@ _LEASE_FACTOR, _MIN_LEASE_SECONDS = 3, 6.0
 _MAX_UNREPORTED_SHARE = 0.75
 # By then the members of an aggregator that gives no reply have checked in at another, or have left.
 _MAX_SILENCE_SECONDS = 30.0
+# The rest may have left during their prefetch, which slow devices do most often.
+_MIN_REFUTED_SHARE = 2 / 3
 _READINESS_DECODER = msgspec.msgpack.Decoder(dict[int, Readiness])
 
 
@@ -63,6 +65,8 @@ class TrackedCohort:
         self._first_holders: dict[bytes, str] = {}
         # The local time of the last status of each member that has one, and has not prefetched yet.
         self._downloading_members: dict[bytes, float] = {}
+        # By pseudonym: the download speed in the first report, which covers only a short range.
+        self._first_speeds: dict[bytes, float] = {}
         flags = cohort.decode_prefetch_flags()
         self._statuses = {
             pseudonym: MemberStatus()
@@ -82,6 +86,9 @@ class TrackedCohort:
                 if status.report != known.report:
                     self.reported_at = now
                 self._statuses[pseudonym] = status
+                if status.report:
+                    speed = status.report.download_bytes_per_second
+                    self._first_speeds.setdefault(pseudonym, speed)
                 if status.has_prefetched:
                     self._downloading_members.pop(pseudonym, None)
                 else:
@@ -125,11 +132,26 @@ class TrackedCohort:
             for key, time in self._downloading_members.items()
         )
 
-    def estimate_prefetch_seconds(self, config: JobConfig) -> float:
+    def estimate_prefetch_seconds(self, config: JobConfig, previous_seconds: float = 0.0) -> float:
+        """`previous_seconds` is the result for the previous cohort, or 0."""
         distorted = self._find_distorted_members()
         reports = [status.report for key, status in self._statuses.items() if key not in distorted]
-        speeds = [report.download_bytes_per_second for report in reports if report]
+        min_speed = self.prefetch_size / previous_seconds if previous_seconds else 0.0
+        if not self._has_refuted_speeds(min_speed):
+            min_speed = 0.0
+        speeds = [max(min_speed, report.download_bytes_per_second) for report in reports if report]
         return pipeline.estimate_prefetch_seconds(config, speeds, len(reports), self.prefetch_size)
+
+    def _has_refuted_speeds(self, min_speed: float) -> bool:
+        """Return whether most first reports below `min_speed` preceded a faster whole prefetch.
+
+        A full link of the servers has then slowed them. The members that have left never correct
+        theirs, and the round would wait for those (journal/opening-order.md).
+        """
+        statuses = [self._statuses[key] for key, x in self._first_speeds.items() if x < min_speed]
+        reports = [status.report for status in statuses if status.has_prefetched and status.report]
+        refuted_count = sum(report.download_bytes_per_second >= min_speed for report in reports)
+        return refuted_count >= _MIN_REFUTED_SHARE * len(statuses)
 
     def list_members(self) -> list[Member]:
         """Return the members in the cohort's order."""

@@ -189,7 +189,8 @@ class RoundOpener:
             return True
         waited_seconds = self._view.clock.get_time() - invited.phase_started_at
         is_settled = asyncio.get_running_loop().time() >= cohort.present_since + _SETTLING_SECONDS
-        return is_settled and waited_seconds >= cohort.estimate_prefetch_seconds(job.config)
+        prefetch_seconds = cohort.estimate_prefetch_seconds(job.config, job.prefetch_seconds)
+        return is_settled and waited_seconds >= prefetch_seconds
 
     async def _cancel_absent_cohorts(self, snapshot: Snapshot, job: Job) -> None:
         """A round whose devices have left would fail, but only at its deadline."""
@@ -250,7 +251,7 @@ class RoundOpener:
         plan = task.add_slices(job, plan, holder_policy) if holder_policy else plan
         aggregators = self._view.snapshot.get_job_aggregators(job.job_id)
         owners, shard_indices = _place_shards(self._view.snapshot, job, cohort)
-        prefetch_seconds = cohort.estimate_prefetch_seconds(job.config)
+        prefetch_seconds = cohort.estimate_prefetch_seconds(job.config, job.prefetch_seconds)
 
         def start_round(current: Job) -> tuple[Job, list[ShardHead]]:
             current = structs.replace(
