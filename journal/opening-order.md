@@ -53,7 +53,7 @@ The queue alone counted fewer phones in two runs, probably because the next coho
 
 ## On separate machines
 
-One verified run each, with seed 41, on different sets of machines. The second also has [one sum per region]() and other changes, which shortened the time from the close to the opening.
+One verified run each, with seed 41, on different sets of machines. The second also has one sum per region and other changes, which shortened the time from the close to the opening.
 
 | | c7f64379 | 4d6f1036 |
 |---|---|---|
