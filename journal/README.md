@@ -130,6 +130,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [dependencies](dependencies.md): What depends on what
 - [disk-space](disk-space.md): Full disks and etcd's space
 - [coordinator-readiness](coordinator-readiness.md): When a coordinator is ready
+- [control-path](control-path.md): Between two rounds: two commits, and no repeated work
 - [late-replies](late-replies.md): A late reply costs neither a connection nor a leadership
 - [worker-process](worker-process.md): The optimizer runs in a worker process
 - [backup-and-restore](backup-and-restore.md): Backup, restore, and the loss of a majority
@@ -276,6 +277,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [adapter-stores-packed-base](bugs/adapter-stores-packed-base.md): An adapter contained the packed weights of a Quanto base
 - [adapters-refuse-control-variates](bugs/adapters-refuse-control-variates.md): The adapters refused a version with control variates
 - [adaptive-clipping-erases-rare-class](bugs/adaptive-clipping-erases-rare-class.md): Default clipping erased a class that few devices hold
+- [aggregator-grows-with-every-version](bugs/aggregator-grows-with-every-version.md): An aggregator's memory grew with every version
 - [aggregator-without-inodes-abandons-rounds](bugs/aggregator-without-inodes-abandons-rounds.md): An aggregator without free inodes stayed ready, and every round was abandoned
 - [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
 - [apply-prunes-its-own-source](bugs/apply-prunes-its-own-source.md): `rookfl apply` deleted the version from which the same file created a job
@@ -582,6 +584,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [other-metadata-hides-flagged-copy](bugs/other-metadata-hides-flagged-copy.md): Other metadata hides a copy of a flagged model
 - [outdated-node-takes-work](bugs/outdated-node-takes-work.md): A node of an earlier release took work that it could not do
 - [partitioned-coordinator-retakes-leadership](bugs/partitioned-coordinator-retakes-leadership.md): A coordinator that reached no aggregator kept deposing a working leader
+- [partitioned-leader-waits-for-its-store](bugs/partitioned-leader-waits-for-its-store.md): A leader that reached no other coordinator kept its jobs for 25 s
 - [pending-comparison-has-stale-recipients](bugs/pending-comparison-has-stale-recipients.md): A comparison stored the recipients of its request, not of its round
 - [pending-settings-are-ignored](bugs/pending-settings-are-ignored.md): A pending change of settings was ignored, or applied unchecked
 - [periodic-backup-makes-second-restore-stopped](bugs/periodic-backup-makes-second-restore-stopped.md): A periodic backup during a second restore left the job stopped

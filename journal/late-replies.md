@@ -98,7 +98,7 @@ Eleven jobs missed the 15 s. [The time's table](time-breakdown.md#the-eighth-que
 No other function has 3%. Its timers are late by 0.07 to 0.12 s in the mean, and a commit takes 0.8 s instead of one round trip of 0.15 s. OpenSSL releases the interpreter lock for each record of 16 KiB,
 and the optimizer's threads take it. Per second, a coordinator also sends about 200 polls, of which up to 94 are `GetFleetRanks`, and catches up on 21 MB of versions that it has not derived.
 
-**A design for that, which was not built.** Each coordinator starts two worker processes, with a port of their own and the same blob directory. A job belongs to one worker, by a hash of its ID.
+**A design for that, which was not built.** Only the optimizer [runs in a worker process](worker-process.md) now, because moving the transfers too gained nothing on one machine. The plan was this. Each coordinator starts two worker processes, with a port of their own and the same blob directory. A job belongs to one worker, by a hash of its ID.
 
 1. The workers serve `GetBlob`, `GetModelPart`, `PutBlob` and `StoreVersion`, and run `ShardReducer`, the optimizer, `store_blobs` and the catch-up's fetches. `Node` gets their URLs; a node without them is asked as today.
 2. The leader's own derivation becomes a `StoreVersion` to its own worker. The reply grows by the version's record, its manifest and the guard's levels, which is all that the driver reads of a `Publication`.
@@ -106,4 +106,4 @@ and the optimizer's threads take it. Per second, a coordinator also sends about 
 4. Private and plugin jobs send their blobs from the worker, since only the leader derives them.
 
 The control loop then keeps polls, commits and cohorts, about 40% of today's samples. The alternative to compare is one more event loop in a thread, which needs no protocol but keeps the shared lock.
-Independently, one `GetFleetRanks` per node for all jobs would remove up to half of the polls, and a hedge that sees a transfer's progress would save the 14% to 43% of blob fetches that are now cancelled.
+The polls and commits have [their own entry](control-path.md). A hedge that sees a transfer's progress would save the 14% to 43% of blob fetches that are now cancelled.

@@ -35,6 +35,8 @@ peak of a benchmark with one round.
 Models, cohorts and manifests of earlier rounds are evicted when a round ends. After `capacity
 --aggregator-count 3 --cohort-size 10 --rounds 10`, the peak fell from 1.98–2.07 to 1.81–1.89 GB.
 
+An aggregator's heap also [fragmented with every version](bugs/aggregator-grows-with-every-version.md). It now fills glibc's block cache at its start, and keeps Python's objects in their own pools.
+
 ## Rejected
 
 | Option | Why |

@@ -137,7 +137,7 @@ one commit is timed to end just before the planned close.
 
 | Option | Would gain | Why not |
 |---|---|---|
-| Publish and open in one transaction | 0.08 | The aggregators' fetch and encoding take as long as both, and etcd refuses to delete and put one key |
+| Publish and open in one transaction | 0.08 | The aggregators' fetch and encoding take as long as both, and etcd refuses to delete and put one key. It was [built later](control-path.md), for many jobs. |
 | Reduce most of the sum before the close | Under 0.05 | The remainder of a dense sum has only 1 or 2 bits fewer per value |
 | An int32 sum | 12% of the packed bytes | With the weights folded in, a typical value keeps 4 to 7 bits, and rare rows round to 0 |
 | 22 fixed-point bits instead of 30 | 20% of the packed bytes | A job with a large fixed `clip_norm` would lose precision |

@@ -60,6 +60,10 @@ In the P11, both owners of a secure round lost their disks 7.5 s into it. Their 
 
 So the product's part is that a failover's seconds, and an upload's restart from its first byte, count against a fixed deadline. **Next:** move a round's deadline by the time that a shard had no owner.
 Devices are told the deadline in their assignment, and time their retries by it, so all three clients would have to learn the new one. That was not tried. It would not help the rounds without a fault, whose phones lack CPU time.
+It would also change a promise that this test checks: only a restart of every node postpones a deadline, and no later arrival counts. Within that promise, no faster failover passes the expected failure,
+whose uploads of 8 s lose their bytes 7.5 s before the deadline. Only replicating partial uploads would.
+
+Seed 27113 on four cores, with [one commit less per round](../control-path.md), was stopped after 8 minutes and not checked. It had 23 abandoned attempts, all but one for a missed quorum, and its load processes got a tenth of a core each.
 
 **Fixed on the way.** [The leadership moved between equal coordinators](leadership-moves-between-busy-coordinators.md), and
 [a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt. Neither is confirmed as the reported run's cause.

@@ -24,8 +24,8 @@ That all jobs sent their versions at once was [a second cause](../overload-contr
 
 **Cost.** A coordinator that hangs but still answers polls keeps its leaderships for 10 s instead of 2 to 4. A partial partition is acted on up to 2 s later. A loaded leader waits up to 10 s instead of 4 before it sends a version to another follower.
 
-**What remains.** Blobs, sums and the optimizer share a thread and an interpreter lock with the commits, so every step takes two to three times as long on three coordinators.
-**Next.** Move that work to other processes, [as designed](../late-replies.md#what-remains-bulk-work-on-the-control-loop).
+**What remained in that run.** Blobs, sums and the optimizer shared a thread and an interpreter lock with the commits, so every step took two to three times as long on three coordinators.
+The optimizer now runs in [a worker process](../worker-process.md), and blobs and sums still cross the loop. [No store, plan or move of a shard is repeated](../control-path.md) without need, and a round has one commit less.
 
 ## While the fleet arrives
 
