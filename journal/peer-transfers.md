@@ -35,3 +35,4 @@ CUBIC was not measured, because the network namespaces may not select it. It res
 Only Linux 7.3 was tested. If another kernel ignores it, the separate pool still has most of the gain.
 
 A sum per region or narrower integers were not built, because the sum is now at its floor in this experiment. TLS and the event loops' other work come on top.
+Separate machines later had stragglers that this experiment lacks, and [a sum per region was built](round-bytes.md).

@@ -43,7 +43,8 @@ start-up objects, as aggregators do.
 A slice has no committed digest. The entries still come from a checkpoint that its holder has hashed,
 and their linear checksums cover the sum. There are no retries among the aggregators: one hedge, to
 the old fetch, answers every error, a silent node and an older release alike. The price is that a node
-that is live but unreachable delays a publication by up to 2.5 s more.
+that is live but unreachable delays a publication by up to 2.5 s more. The slices now [start at the
+close, as one sum per region](round-bytes.md).
 
 ## Scaling: `benchmarks.scaling`
 
