@@ -197,6 +197,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [round-costs](round-costs.md): A round's waits and bytes
 - [regional-rounds](regional-rounds.md): Closing on received updates
 - [peer-transfers](peer-transfers.md): Cold connections in the sum
+- [round-bytes](round-bytes.md): The bytes between nodes, and the sum at its floor
 - [main-job](main-job.md): The main job on separate machines, and each remaining second
 - [load-and-faults](load-and-faults.md): Slow machines, storms, three jobs and scaling on separate machines
 - [cost-of-fixes](cost-of-fixes.md): What the fixes since 0.5.0 cost

@@ -182,7 +182,7 @@ every coordinator having every blob.
 
 A fixed majority waits for its slowest member. So after a publication that needed a hedged request, all derive for a minute.
 **The first version did so only after a slow publication, and a test failed:** a sealed round that could not be stored then outlived neither its
-checkpoints nor its leader. A failed one now counts too.
+checkpoints nor its leader. A failed one now counts too. A late follower is [now replaced](round-bytes.md#the-changes) instead.
 
 | Change | What it removes from the gap | How it was measured |
 |---|---|---|
