@@ -36,7 +36,7 @@ async def disconnect_region(cluster, region, round_id):
     cluster.set_region_connected(region, False)
 
 
-async def run_job(cluster, cohort_size, version_count, time_scale, lost_region):
+def create_workload(cohort_size, time_scale):
     """The quorum is half of the cohort, as in the main job."""
     config = JobConfig(
         cohort_size=cohort_size, check_in_period_seconds=0, selection_window_seconds=1
@@ -47,6 +47,11 @@ async def run_job(cluster, cohort_size, version_count, time_scale, lost_region):
         time_scale=time_scale,
         deltas="synthetic",
     )
+    return config, scenario
+
+
+async def run_job(cluster, cohort_size, version_count, time_scale, lost_region):
+    config, scenario = create_workload(cohort_size, time_scale)
     target = Target(cluster.device_urls, JOB_ID, cluster.device_key, cluster.ca_file)
     async with (
         asyncio.timeout(_TIMEOUT_SECONDS),

@@ -17,13 +17,12 @@ import psutil
 import typer
 
 from benchmarks.portfolio.regions import RegionalCluster
+from experiments.regional_rounds import create_workload
 from experiments.round_gap import summarize_logs
 from rookfl.client.http.transport import HttpTransport
 from rookfl.cluster.local import LOG_FILE
-from rookfl.core.config import JobConfig
 from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.model import PRESET_SIZES, create_model
-from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.simulation import Simulation
 from rookfl.tensors import encode_tensors
 from testkit.clusters import create_operator
@@ -69,15 +68,7 @@ def measure_cpu_seconds():
 
 async def run_jobs(cluster, job_count, cohort_size, version_count, time_scale):
     """Return the start and the end of the measured period, and its number of versions."""
-    config = JobConfig(
-        cohort_size=cohort_size, check_in_period_seconds=0, selection_window_seconds=1
-    )
-    scenario = Scenario(
-        available_count=5 * cohort_size,
-        ramp_up_seconds=3,
-        time_scale=time_scale,
-        deltas="synthetic",
-    )
+    config, scenario = create_workload(cohort_size, time_scale)
     job_ids = [f"model-{index}" for index in range(job_count)]
 
     async def wait_for_version(version):
