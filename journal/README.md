@@ -556,6 +556,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [new-leader-restarts-selection-timeout](bugs/new-leader-restarts-selection-timeout.md): Each new leader restarted `selection_timeout_seconds`
 - [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
 - [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that could not reach each other committed no update
+- [noise-alert-outlasts-its-remedy](bugs/noise-alert-outlasts-its-remedy.md): A private guard's noise alert stayed after its remedy had worked
 - [non-ascii-values-share-stratum](bugs/non-ascii-values-share-stratum.md): Attribute values outside ASCII shared a stratum if their lengths were equal
 - [non-utf8-old-state-stops-two-coordinators](bugs/non-utf8-old-state-stops-two-coordinators.md): A member state of 0.5.0 that is not UTF-8 stopped a cluster of two
 - [normalized-round-isolates-unclipped-device](bugs/normalized-round-isolates-unclipped-device.md): The normalized round after a rollback revealed the one unclipped device

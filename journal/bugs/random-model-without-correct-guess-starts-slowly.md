@@ -30,3 +30,5 @@ On a real cluster, ten runs had 5.50 to 5.76 at version 15. The LiteRT example n
 The Keras example started slowly in one of four runs, and trains 22 versions, with a limit that is 0.3 lower. The PyTorch example had a correct guess in all of six runs.
 
 **Test:** `tests/unit/core/optimizers/test_random_start.py`, as an expected failure.
+
+A reviewer (a model) judged both examples' tests less strict about the speed of learning: the build that failed the old test passes the new one. Restore their 15 versions with this bug's fix.

@@ -159,7 +159,10 @@ def conclude_check(
             return regression is not None
         if not rise.metric and rise.group != ALL_DEVICES:
             # It is an earlier `noise_alert`, and this check has repeated its comparison.
-            return rise.group in measured and oldest_version <= rise.previous_version
+            # A pool is absent once a larger cohort has given each of its locales a slice.
+            is_split = rise.group == format_pool(rise.group) and rise.group not in sums
+            group = ALL_DEVICES if is_split else rise.group
+            return group in measured and oldest_version <= rise.previous_version
         # A group with a small share has been tested in its pool.
         counts = sums.get(rise.group, {}).get(rise.metric, ScoreCounts())
         return counts.scored_count >= config.min_metric_group_size

@@ -219,6 +219,17 @@ def test_larger_cohort_decides_what_the_noise_has_hidden():
     assert {item.version for item in state.references.values()} == {40}
 
 
+def test_noise_alert_of_the_pool_ends_once_its_locales_have_slices():
+    def create_fleet(size):
+        sizes = {"en": 1200} | {f"l{index}": size for index in range(6)}
+        return [(name, [BASELINE] * 2) for name, count in sizes.items() for _ in range(count)]
+
+    state, _ = run_check(NOISY_JOB, create_fleet(20), np.random.default_rng(0))
+    assert state.alert.group == "locale=other"
+    state, regression = check_version(NOISY_JOB, state, 40, create_fleet(600))
+    assert (regression, state.alert) == (None, None)
+
+
 def test_regression_of_all_devices_names_no_version_that_an_undecided_check_passed():
     state, _ = run_check(NOISY_JOB, create_locales(0), np.random.default_rng(0))
     _, regression = check_version(NOISY_JOB, state, 40, create_locales(160, 20.0))
