@@ -39,6 +39,7 @@ def evaluate_model(
     from rookfl.simulator.workloads import TextWorkload
     from rookfl.tensors import get_metadata
     from rookfl.tensors.control_variates import split_controls
+    from rookfl.tensors.layer_names import record_layer_names
     from rookfl.tensors.model_import import import_model
 
     if not (corpus_name or scoring_function):
@@ -49,7 +50,7 @@ def evaluate_model(
     try:
         model, _ = split_controls(import_model(content := read_model_file(model_file)))
         architecture = None if score else find_architecture(model)
-        metadata = get_metadata(content)
+        record_layer_names(model, metadata := get_metadata(content))
         if architecture:
             vocabulary = find_vocabulary(architecture, metadata)
         else:

@@ -28,6 +28,7 @@ from rookfl.simulator.virtual.parallel import ParallelJob, Workers
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import Tensors, count_parameters, encode_tensors, get_metadata, get_schema
 from rookfl.tensors.control_variates import split_controls
+from rookfl.tensors.layer_names import record_layer_names
 from rookfl.tensors.model_import import import_model
 
 # From a close to the next assignment, on one machine.
@@ -126,9 +127,8 @@ class JobRun:
             )
         scorer = Scorer(population, score) if score or not train else None
         self._task = FleetTask(Trainer(population, train), scorer, config)
-        job = ParallelJob(
-            config, tensors, self._fleet, self._task, scenario.seed, get_metadata(content)
-        )
+        self._task.metadata = metadata = get_metadata(content)
+        job = ParallelJob(config, tensors, self._fleet, self._task, scenario.seed, metadata)
         self._task.frozen_tensors = select_tensors(job.roles, "frozen")
         size = scenario.emulated_model_size or 4 * count_parameters(get_schema(job.model))
         job.timeline.parameter_count, job.timeline.gap_seconds = max(1, size // 4), _GAP_SECONDS
@@ -167,6 +167,7 @@ class JobRun:
             if previous:
                 yield _add_scores(previous, future)
             model = split_controls(job.model)[0]
+            record_layer_names(model, self._task.metadata)
             future = (
                 workers.submit_call(_score_model, model, job.seed) if self._task.scorer else None
             )
@@ -215,6 +216,7 @@ def _encode_model(model: str | Path | bytes | Tensors) -> bytes:
 
 def _score_model(task: FleetTask, model: Tensors, seed: int) -> dict[str, float]:
     assert task.scorer
+    record_layer_names(model, task.metadata)
     return call_with_seed(seed, task.scorer.score_model, model)
 
 

@@ -12,6 +12,7 @@ from rookfl.copies import ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds.downloads import Grid
 from rookfl.protocol.encodings import decode_quantized, encode_model_copy
+from rookfl.simulator.in_process import simulate_job
 from rookfl.simulator.trainers import _copy_tensors
 from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.layer_names import LAYER_NAMES_KEY
@@ -146,3 +147,34 @@ def test_residual_layers_load_without_metadata(tmp_path):
 
     model = decode_tensors(save_network(saved := create_residual_network(False), tmp_path))
     assert compute_error(create_residual_network(True), model, saved) < 1e-5
+
+
+def train_unchanged_network(model, settings, phone):
+    from rookfl.client.keras import create_result, load_weights
+
+    load_weights(network := create_network("inputs", is_swapped=True), model)
+    # The saved network has zeros only in the kernel of the layer that reads `user`.
+    assert not get_user_layer(network).get_weights()[0].any()
+    return create_result(network, model, 1)
+
+
+def get_user_layer(network):
+    return next(x for x in network.layers if x.weights and x.input is network.inputs[0])
+
+
+def score_network(model):
+    train_unchanged_network(model, None, None)
+    return 1.0
+
+
+def test_simulation_and_evaluation_identify_the_layers(tmp_path):
+    layer = get_user_layer(saved := create_network("inputs"))
+    layer.set_weights([np.zeros_like(weight) for weight in layer.get_weights()])
+    content, config = save_network(saved, tmp_path), {"cohort_size": 6, "quorum": 2}
+    arguments = train_unchanged_network, None, config | {"max_version": 1}
+    [version] = simulate_job(content, *arguments, score=score_network, process_count=1)
+    assert version.mean_score == score_network(version.model) == 1
+
+    command = ["evaluate", str(tmp_path / "model"), "--score", f"{__name__}:score_network"]
+    result = subprocess.run([sys.executable, "-m", "rookfl", *command], capture_output=True)
+    assert result.returncode == 0, result.stderr

@@ -17,7 +17,8 @@ from rookfl.simulator.scenario import MAX_EXAMPLE_COUNT
 from rookfl.simulator.scoring import Scorer
 from rookfl.simulator.trainers import Trainer
 from rookfl.simulator.virtual.job import Invitation, LocalUpdate
-from rookfl.tensors import Tensors, flatten_tensors
+from rookfl.tensors import Metadata, Tensors, flatten_tensors
+from rookfl.tensors.layer_names import record_layer_names
 
 # A cohort's draw gives up after this many phones per invitation.
 _MAX_DRAW_RATIO = 100
@@ -92,6 +93,8 @@ class FleetTask:
     def __init__(self, trainer: Trainer, scorer: Scorer | None, config: JobConfig) -> None:
         self._trainer, self.scorer = trainer, scorer
         self.frozen_tensors: tuple[str, ...] = ()
+        # Of the model's file. Arrays that reach a worker process have lost their layer names.
+        self.metadata: Metadata = {}
         self._create_assignment = functools.partial(
             Assignment,
             *("", 0, "", ModelVersion(0, "", 0, ""), "", 0.0),
@@ -106,6 +109,7 @@ class FleetTask:
         invitations: list[Invitation],
         round_id: int,
     ) -> Iterable[LocalUpdate]:
+        record_layer_names(base, self.metadata)
         assignment = self._create_assignment(training=training, frozen_tensors=self.frozen_tensors)
         frozen = {name: np.zeros_like(base[name]) for name in assignment.frozen_tensors}
 
