@@ -9,6 +9,7 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.state.versions import VersionIndex, get_page_index, list_page_indices
 from rookfl.tensors import compute_digest
+from rookfl.tensors.control_variates import compute_tensor_digest
 
 
 async def find_upload_provenance(
@@ -16,6 +17,8 @@ async def find_upload_provenance(
 ) -> Provenance:
     """Return the provenance of the version whose model is `content`, or else the defaults."""
     digest = await asyncio.to_thread(compute_digest, content)
+    # An export lacks the controls of its version.
+    tensor_digest = await asyncio.to_thread(compute_tensor_digest, content) or digest
     matches: list[tuple[bool, str, Provenance]] = []
 
     async def search_job(job: Job) -> None:
@@ -23,7 +26,7 @@ async def find_upload_provenance(
             try:
                 for record in await versions.read_page(job, page_index):
                     # A rollback repeats a model, which only its first version has trained.
-                    if record.model_digest == digest:
+                    if record.model_digest == digest or record.tensor_digest == tensor_digest:
                         provenance = await read_provenance(versions, jobs, job, record)
                         matches.append((record.version > 0, job.job_id, provenance))
                         return
@@ -32,7 +35,11 @@ async def find_upload_provenance(
                 if error.code != ErrorCode.BLOB_LOST:
                     raise
 
-    candidates = (job for job in jobs.values() if job.latest.model_size == len(content))
+    candidates = (
+        job
+        for job in jobs.values()
+        if job.config.control_variates or job.latest.model_size == len(content)
+    )
     await asyncio.gather(*map(search_job, candidates))
     # Jobs that start from one file get one lineage, so that each can release the others' models.
     return min(matches)[2] if matches else Provenance()

@@ -24,6 +24,7 @@ from rookfl.protocol.administration import Restore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from rookfl.system.errors import ClusterError
+from rookfl.tensors.control_variates import remove_controls
 from testkit.jobs import Job, create_config, decode_values, send_request
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import change_record, connect_store, delete_job, run_command
@@ -386,6 +387,19 @@ async def test_private_job_serves_no_upload_of_a_non_private_version(create_job)
     await delete_job(plain)
     second_copy = await create_job(1, 1, content, **create_privacy())
     assert (await release_model(copy, second_copy, 0)).provenance.last_non_private.version == 1
+
+
+async def test_private_job_serves_no_export_without_its_controls(create_job):
+    model = {"a": [secrets.randbelow(2**20), 0], "b": [0]}
+    plain = await create_job(1, 1, model, control_variates=True)
+    await plain.open_round()
+    delta = {"a": [1, 1], "b": [1]}
+    await plain.report_updates([delta | {f"rookfl.control/{k}": v for k, v in delta.items()}])
+    await plain.operator.wait_for_version(plain.job_id, 1)
+    content = remove_controls(await plain.operator.get_model(plain.job_id, 1))
+    private, copy = [await create_job(1, 1, *x, **create_privacy()) for x in ((), (content,))]
+    with pytest.raises(RefusalError, match=f"version 1 of job '{plain.job_id}' was trained"):
+        await release_model(private, copy, 0)
 
 
 async def test_upload_of_an_initial_model_has_no_lineage_after_a_rollback(create_job):
