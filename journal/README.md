@@ -249,6 +249,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [random-model-without-correct-guess-starts-slowly](bugs/random-model-without-correct-guess-starts-slowly.md): A random model whose first round has no correct guess starts about ten rounds late
 - [recovered-holder-is-omitted-from-retries](bugs/recovered-holder-is-omitted-from-retries.md): After a key holder's disk is replaced, retries of that version tolerate no further restart
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
+- [restarted-etcd-votes-without-priority](bugs/restarted-etcd-votes-without-priority.md): A reverted member loses a confirmed write if the lagging member's etcd has exited once
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [secure-metrics-cap-example-counts](bugs/secure-metrics-cap-example-counts.md): A secure job's metric means count at most `max_example_count` examples per device
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
@@ -411,6 +412,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [expire-deletes-artifact-omitted-by-restore](bugs/expire-deletes-artifact-omitted-by-restore.md): What a restore from a damaged copy omitted was then deleted from the intact backup
 - [expire-deletes-model-omitted-by-restore](bugs/expire-deletes-model-omitted-by-restore.md): `backup expire` deleted an intact model that a restore had omitted
 - [expire-keeps-noise-keys-of-deleted-job](bugs/expire-keeps-noise-keys-of-deleted-job.md): `backup expire` kept a deleted private job's sums and noise keys
+- [export-with-controls-loses-lineage](bugs/export-with-controls-loses-lineage.md): The export of a job with control variates had no lineage
 - [extension-with-controls-loses-flag](bugs/extension-with-controls-loses-flag.md): The exported model of a flagged extension with control variates needs no gate
 - [external-etcd-damage-is-not-reported](bugs/external-etcd-damage-is-not-reported.md): Nothing reported a damaged member of an external etcd
 - [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
@@ -495,6 +497,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
 - [keras-omits-untracked-state](bugs/keras-omits-untracked-state.md): The Keras adapter omitted unbuilt layers and PyTorch modules in lists
 - [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
+- [keras-scoring-is-refused](bugs/keras-scoring-is-refused.md): `evaluate --score`, sweeps and `simulate_job` refused a Keras model with two unnamed equal layers
 - [key-holders-are-not-scraped](bugs/key-holders-are-not-scraped.md): The Prometheus configuration omitted the key holders
 - [kotlin-declines-negative-zero](bugs/kotlin-declines-negative-zero.md): A restarted Kotlin device declined a secure round whose `[training]` has `-0.0`
 - [kotlin-deleted-release-lowers-number](bugs/kotlin-deleted-release-lowers-number.md): Kotlin returned release 0 for a deleted release of 0.5.0

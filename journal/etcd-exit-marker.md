@@ -46,5 +46,6 @@ but would lose the write in a long partition.
 
 - A virtual machine that is reverted with its memory, [which no rule can recognize](bugs/old-disk-of-release-0-5-is-trusted.md).
 - A mounted volume that is reverted under the running etcd, which then crashes before its next counter. The kernel then marks the reverted state.
+- A lagging member [whose etcd has failed and restarted](bugs/restarted-etcd-votes-without-priority.md), which is an open bug.
 - A second fault of the write's other holder: its disk is lost, or its etcd fails.
 - Among five, a fifth member that returns during the first election, while both other holders of the write are suspect too.

@@ -30,6 +30,7 @@ from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import StateReplica
 from rookfl.storage.state.snapshot import Snapshot
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.etcd_supervisor import member_group
 from tests.integration.etcd_supervisor.disk_damage import PAGE_SIZE, zero_block
 from tests.integration.etcd_supervisor.member_group import (
@@ -471,6 +472,28 @@ async def test_volume_that_is_reverted_within_one_counter_interval_waits(
     start_flag.touch()
     await group.wait_for_voters(0, 1, 2)
     await group.assert_recovered(1)
+
+
+@mark_known_bug("restarted-etcd-votes-without-priority")
+async def test_reverted_member_waits_for_a_member_whose_etcd_has_restarted(create_group, tmp_path):
+    group = await create_group()
+    await revert_last_write(group)
+    # The first start of member 2 exits with a code, and the next one runs etcd.
+    path, flag = tmp_path / "failing-etcd", tmp_path / "has-failed"
+    failure = f'[ "$1" = --version ] || [ -e {flag} ] || {{ touch {flag}; exit 2; }}'
+    path.write_text(f'#!/bin/sh\n{failure}\nexec {resolve_etcd_binary()} "$@"\n')
+    path.chmod(0o755)
+    group.change_member_config(2, binary=path)
+    delay_etcd_start(group, 0, tmp_path / "slow-etcd")
+    group.spawn_members(0, 2)
+    await wait_until(lambda: group.members[2]._witness.has_etcd_failed)
+    await wait_until(lambda: group.find_etcd_process(2))
+
+    group.spawn_members(1)
+    member = group.members[1]
+    await wait_until(lambda: member.is_voting or "must elect a leader first" in member.wait_reason)
+    with expect_bug():
+        assert not member.is_voting
 
 
 @pytest.mark.parametrize("defect", [None, "exit", "learner", "empty log directory"])
