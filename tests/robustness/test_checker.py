@@ -573,7 +573,9 @@ def test_rejection_of_an_invited_phone_is_caught(history):
 def test_close_before_the_budget_needs_every_report(history, has_every_report):
     attempt = HistoryIndex(history).attempts[1]
     check_in = next(iter(attempt.assignments.values()))[0]
-    reply = check_in.reply | {"budget_seconds": check_in.reply["remaining_seconds"] + 5}
+    # The checker counts a budget from the request's start, and a response can be held for seconds.
+    seconds_until_deadline = check_in.end - check_in.start + check_in.reply["remaining_seconds"]
+    reply = check_in.reply | {"budget_seconds": seconds_until_deadline + 5}
     history = add_event(remove_faults(history), replace(check_in, reply=reply))
     abort = next(item for item in attempt.replies if item.method == "DELETE")
     for client in attempt.members if has_every_report else []:
