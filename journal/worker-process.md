@@ -78,9 +78,18 @@ Wrong guess: reference cycles. A collection freed at most 51 MB.
 On separate machines, the main job's step took 0.34 s with and without the worker, in one run each on different machines. In one run of the portfolio, the three coordinators whose hosts took little time had
 a mean lag of 10 to 40 ms, against 70 to 120 ms before, and steps of 0.5 to 0.6 s. Two others lost 45% of their time to their hosts, so that run's 8.3 s from close to opening says nothing about the target.
 
+A later pair of portfolio runs without a fault had all of this release's changes against deead80c, and hosts that took 12% and 15% of the coordinators' time:
+
+| | Versions a second | A job of 6,000, close to opening | The step, with its queue | Mean lag | Peak with the worker, GB |
+|---|---|---|---|---|---|
+| deead80c | 1.08 | 9.6 / 17.7 | 0.8 / 1.4 | 70 ms | 3.22 |
+| New | 1.45 | 5.5 / 8.6 | 0.8 / 1.4 | 35 ms | 2.65 |
+
+**The target of 2 s is missed, and the step is no faster there,** although one machine had predicted 0.45 s instead of 0.73. I did not separate its queue, its copies and its arithmetic at that size.
+
 ## What remains on the loop
 
-| In that run, on those three | Share of the time |
+| In the first portfolio run, on those three | Share of the time |
 |---|---|
 | The loop holds the lock | 47%: invitations and reports 6, other leader steps 4, etcd's events 3, TLS and bodies 4, collections 2, and a long tail |
 | Other threads hold it | 16%: the learning state 4, plans 3, decoding the parent 2, pickles 1.5 |

@@ -7,7 +7,7 @@ Status: fixed
 **How it showed.** While one deriver had no worker, as after each restart, the leader logged "has derived another version" for 8 of 8 versions and sent it all blobs. No model was wrong.
 My own tests had one coordinator, or coordinators whose workers started together, and verification accepts either manifest.
 
-**Cause.** msgspec's `omit_defaults` compares by identity. A pickle copies a default such as `0.0`, so the worker wrote five more fields in each update's entry.
+**Cause.** msgspec's `omit_defaults` compares by identity. A pickle copies a default string or float, so the worker wrote `"app_version":"unknown"` in each entry that lacked one.
 
 **Fix.** The channel's pickles leave out each field that is its default object, in every struct and in both directions. Omitting by value instead would have changed the bytes of stored manifests.
 
