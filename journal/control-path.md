@@ -14,7 +14,7 @@ The figures marked "logs" are from that run's logs, which showed the cause. No f
 
 | Change | Evidence, and the gain alone |
 |---|---|
-| **The publishing transaction also opens the next round,** if its plan is ready and nothing makes it wait. Secure jobs and evaluations keep two transactions. | See the table below |
+| **The publishing transaction also opens the next round,** if its plan is ready and nothing makes it wait. Secure jobs and evaluations keep two transactions. So do private jobs: an independent tester (a model) noted that my first version sent their aggregators a plan from a version that might never be published. | See the table below |
 | **A commit returns without taking the job's lock again.** It did so only to see that its change had been applied, and then waited for the next commit in the queue. | Logs: "open" at 40.2 s, an invitation at 41.0 s, and the opening's step ended only then. After a close, that delayed the sum. |
 | **An early plan stays valid until a member's report changes.** It expired after 2 s, and most stores took longer. | Logs: an opening planned again for 0.8 s at 90%, and 0.5 s in the median without the region. A large cohort that is still reporting is planned again as before. |
 | **A record that its store has aged gets a new time.** After 10 s the whole version was stored again, only for that time, which no blob contains. | Logs: 2.4 and 5.6 s in two of the five longest waits |
@@ -31,6 +31,9 @@ Seconds from the close to the next opening, as median / 90%:
 | At the close, as with a small one (`--lead-seconds 1 --round-count 40`) | 2.50 / 2.83 | **2.19 / 2.26** | 2.18 / 2.25 |
 
 With real processes, it ran once (`experiments.round_gap`, 100 ms, a small model): all seven openings were in the publishing transaction, and the last version verified. Old and new were not alternated there.
+
+At full size, in one run of 24 jobs without a fault and with other changes too, 125 of 161 openings were in the publishing transaction. From the publication to the next opening took 0 s in the median,
+and at 90% 2.0, 0.9 and 0 s for 6,000, 2,000 and 600 invited.
 
 **The one transaction gains little for a job alone.** There its files are ready only 0.3 to 0.8 s after the opening, which is why [it was not built earlier](round-gap.md#options-that-were-not-built).
 In the portfolio the store outlasts the staging. The other obstacle was that etcd refuses to delete and put one key: the new heads and the fence now overwrite the old ones, and only the old plan and the surplus heads are deleted.

@@ -20,7 +20,7 @@ from tests.state_machine.devices import JOB_ID, SlowBody
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS
 from tests.state_machine.invited_fleet import run_fleet
 from tests.state_machine.scenarios import get_leader_host, run_scenario
-from tests.state_machine.schedule import CONFIG
+from tests.state_machine.schedule import CONFIG, PRIVATE_CONFIG
 from tests.state_machine.single_round import BODY, open_round
 
 
@@ -173,3 +173,22 @@ def test_change_returns_without_waiting_for_the_next_commit_of_its_job():
         assert not holder.done()
 
     run_scenario(check_cluster)
+
+
+def test_private_job_sends_no_plan_before_its_base_is_published(monkeypatch):
+    open_round, active_rounds = JobWriter.open_round, []
+
+    async def record_opening(writer, snapshot, opening, *arguments):
+        active_rounds.append(writer._view.snapshot.jobs[opening.heads[0].job_id].active_round)
+        await open_round(writer, snapshot, opening, *arguments)
+
+    async def check_fleet(fleet):
+        delay_stores(monkeypatch, 1)
+        fleet.add_devices(4 * CONFIG.cohort_size)
+        await fleet.wait_for_version(3)
+        assert len(active_rounds) >= 3
+        assert not any(active_rounds)
+
+    monkeypatch.setattr(JobWriter, "open_round", record_opening)
+    monkeypatch.setattr(pipeline, "_LEAD_MARGIN_SECONDS", 10.0)
+    run_fleet(check_fleet, PRIVATE_CONFIG, deadline_seconds=100)

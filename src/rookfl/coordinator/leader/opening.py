@@ -99,7 +99,10 @@ class RoundOpener:
     def prepare_opening(self, job: Job) -> Opening | None:
         """Return the opening that the transaction which writes `job` can include without a wait."""
         early, snapshot = self._early_plan, self._view.snapshot
-        if not (early and early.planning.done() and job.invited_rounds) or job.is_secure:
+        # The aggregators get the plan before the commit, and it depends on the unpublished version.
+        if job.is_private or job.is_secure:
+            return None
+        if not (early and early.planning.done() and job.invited_rounds):
             return None
         invited = job.invited_rounds[0]
         cohort, task = self._cohorts.get_cohort(invited), self._select_task(invited.evaluation_id)
