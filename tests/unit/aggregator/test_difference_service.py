@@ -198,6 +198,17 @@ async def test_differences_from_the_next_cohorts_previews_are_prepared(derivatio
     assert derivation_counts.total() == derivation_count + 1
 
 
+async def test_bases_of_ended_rounds_are_discarded_without_a_publication():
+    cluster = FakeCluster()
+    for round_id in range(1, 4):
+        before, invited_rounds = cluster.job, (Round(round_id, Phase.INVITED, 0),)
+        cluster.job = structs.replace(before, invited_rounds=invited_rounds)
+        for listener in cluster.events.job_listeners:
+            listener("job", before, cluster.job)
+        cluster.service.record_base(cluster.job, round_id, None)
+    assert cluster.service._indices["job"].bases.keys() == {3}
+
+
 @pytest.mark.parametrize("aggregator_count", [2, 7])
 async def test_each_file_is_derived_once(derivation_counts, monkeypatch, aggregator_count):
     monkeypatch.setattr(derivation, "get_hedge_seconds", lambda _: 60)

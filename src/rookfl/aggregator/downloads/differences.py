@@ -186,9 +186,11 @@ class DifferenceService:
     def _evict_descriptions(self, job_id: str, before: Job | None, job: Job | None) -> None:
         if not (before and job and before.salt == job.salt and (job.is_running or job.live_rounds)):
             self._indices.pop(job_id, None)
-        elif (index := self._indices.get(job_id)) and before.latest != job.latest:
-            records, index.staged_job = job.recent_versions[-2:], None
+            return
+        if index := self._indices.get(job_id):
             index.bases = {r.round_id: index.bases.get(r.round_id, set()) for r in job.live_rounds}
+        if index and before.latest != job.latest:
+            records, index.staged_job = job.recent_versions[-2:], None
             index.descriptions = {
                 key: item for key, item in index.descriptions.items() if key[0].record in records
             }
