@@ -22,7 +22,7 @@ A phone's trace cannot show the last wait, since its kernel takes the upload at 
 - **A fourth large cohort waits for version 1.** It used to fetch 12 GB of version 0 during round 1, which then closed after 5.8 s instead of 3.3, and needed 2.8 s for its sum.
 - **Refuted first reports lengthen no wait.** See [the second round](#the-second-round).
 
-The last four were not measured alone.
+The last four were not measured alone. The gain is clear on loopback, and [uncertain on separate machines](#against-deead80c-the-round-is-open-as-long-as-before).
 
 ## Each rule alone
 
@@ -68,3 +68,49 @@ One verified run each, with seed 41, on different sets of machines. The second a
 In both runs round 2 opened 30 s after its invitation, which is the limit: 2 and 7 s after version 1, on idle links. The first three cohorts had filled the links with version 0, which slowed the second one's first measurements.
 A member that finishes replaces that speed, but 7% leave during their prefetch, and I infer that those made up the slowest 1%. The speeds are not logged, so this was not observed.
 If two thirds of the first reports that ask for a longer wait than the last cohort's were followed by a prefetch within that time, the rest no longer count.
+In three later runs round 2 opened 0.5 to 0.6 s after version 1.
+
+### Against deead80c: the round is open as long as before
+
+These runs alternated on one set of machines, whose hosts took 9% to 18% of the aggregator machines' time, against 4% to 7% above. Medians of rounds 3 and later, in the first two verified pairs:
+
+| Seconds | deead80c | With these rules |
+|---|---|---|
+| A counted phone's mean wait for its download | 1.07, 1.21 | 0.87, 0.74 |
+| Half are assigned | 0.46, 0.38 | **0.69, 0.52** |
+| 90% have uploaded | 4.41, 4.56 | 4.48, 4.18 |
+| The budget | 5.11, 5.16 | 5.35, 5.13 |
+| The close | 6.04, 5.95 | **6.10, 6.04** |
+| To target | 168, 164 | 166, 156 |
+
+**So the 0.76 s of the first comparison did not recur,** and these runs' gain is in the time from the close to the opening. That shorter gap also leaves the staging unfinished at the opening, so part of the download's wait has moved to the assignment.
+
+### What stands in the way
+
+| Cost | Measurement |
+|---|---|
+| 17 s, once | Round 1 opens after 27 s instead of 10, since a phone at 1 Mbit/s needs 17 s for the [precise version 0](bugs/trained-model-gets-coarse-first-copy.md). |
+| 0.8 s per round | The median close is that much later than the median budget, and about 0.6 to 1.1 s later than the usual updates. The rule for the arrivals' tail and the polls remain as causes. I did not separate them. |
+| 0.7 s per round | The opening's own downloads are about 0.5 GB per machine, on a link of 0.7 GB/s. |
+| 0.3 s per round | The model's fetch takes 0.31 to 0.36 s and the encoding 0.15 to 0.19 s, after which the round is already open. |
+| 0.2 to 0.4 s per round | Trainings wait for a simulator's core, and longer if the downloads end together. |
+
+## One machine
+
+`python -m benchmarks.time_to_target --seed 64 --process-count 22`, alternated on an idle 32-core EPYC. Nothing was tuned on that seed. All six runs were verified, and **all are invalid,** since the simulator was saturated.
+
+| | deead80c | 1c545976 |
+|---|---|---|
+| Seconds to target | 232, 197, 229 | 222, 216, 212 |
+| Rounds | 29, 27, 30 | 29, 28, 28 |
+| Round 1 opens | 7.1, 6.5, 6.6 | 23.5, 23.1, 23.5 |
+| Seconds per round | 7.75, 7.04, 7.42 | 6.83, 6.90, 6.75 |
+| Failed check-ins, of 1.3 to 1.5 million | 62,747; 20,704; 34,253 | 2,635; 2,644; 1,613 |
+| Invited phones that were not counted, % | 41.9, 40.9, 41.3 | 40.4, 40.6, 40.6 |
+| Phone GB | 288, 267, 299 | 316, 306, 308 |
+| The simulator's peak utilization | 1.00, 0.99, 1.00 | 0.96, 0.94, 0.93 |
+| CPU-seconds that the machine waited for its host | 41, 2, 20 | 6, 10, 2 |
+
+The times to target overlap, and the goals of 170 s and no failed check-in are missed. The cause of the remaining failures was not examined.
+After 23 s, 28 rounds would have to take 5.2 s each, but from round 5 on none was open for less than that.
+At a quarter of the size, handshakes were a third of the simulator's time and training a ninth. No function of the SDK had 2%, so it is unchanged.

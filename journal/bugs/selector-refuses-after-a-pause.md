@@ -17,7 +17,7 @@ All were the selector's own refusals, in two bursts.
 
 **Cost.** A real storm is refused one second later. With 1,500 and 2,000 offered a second, both versions answered 1,060 to 1,210 and let none time out. Three of those four runs are invalid, since their load was saturated.
 
-**Not shown.** The benchmark was not repeated on 32 cores. A first contact costs 0.9 to 1.2 ms here, so its four selectors need up to three quarters of a core each, on a machine that the simulator saturates.
+**On 32 cores,** [1,613 to 2,644 check-ins still failed](../opening-order.md#one-machine), against 20,704 to 62,747 at deead80c, with other changes too. A first contact costs 0.9 to 1.2 ms here, so its four selectors need up to three quarters of a core each, on a machine that the simulator saturates.
 A selector that gets less than that still refuses the excess, as [designed](../selectors.md). One pair of runs with pauses, on cores that other work saturated, had thousands of failures with either version.
 
 **Test.** `test_first_contacts_that_arrive_during_a_pause_are_served` in `tests/unit/http_server/test_admission.py`.
