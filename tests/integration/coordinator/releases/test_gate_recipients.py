@@ -205,6 +205,7 @@ async def test_withdrawal_serves_no_gated_model_to_omitted_devices(create_paused
         assert gated.evaluation_id == first.evaluation_id + 1
 
         await british.operator.withdraw_release(british.job_id, 1)
+        assert await read_digest(entry, "en-GB") == earlier
         await british.operator.stop_job(british.job_id)
         await british.operator.delete_job(british.job_id)
         assert await read_digest(entry, "en-GB") == earlier
