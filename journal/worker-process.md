@@ -78,12 +78,12 @@ Wrong guess: reference cycles. A collection freed at most 51 MB.
 On separate machines, the main job's step took 0.34 s with and without the worker, in one run each on different machines. In one run of the portfolio, the three coordinators whose hosts took little time had
 a mean lag of 10 to 40 ms, against 70 to 120 ms before, and steps of 0.5 to 0.6 s. Two others lost 45% of their time to their hosts, so that run's 8.3 s from close to opening says nothing about the target.
 
-A later pair of portfolio runs without a fault had all of this release's changes against deead80c, and hosts that took 12% and 15% of the coordinators' time:
+Two later pairs of portfolio runs without a fault had all of this release's changes against deead80c, and hosts that took 11% to 15% of the coordinators' time:
 
 | | Versions a second | A job of 6,000, close to opening | The step, with its queue | Mean lag | Peak with the worker, GB |
 |---|---|---|---|---|---|
-| deead80c | 1.08 | 9.6 / 17.7 | 0.8 / 1.4 | 70 ms | 3.22 |
-| New | 1.45 | 5.5 / 8.6 | 0.8 / 1.4 | 35 ms | 2.65 |
+| deead80c | 1.08, 1.07 | 9.6 / 17.7, 11.5 / 18.2 | 0.8 / 1.4, 0.9 / 1.4 | 70, 66 ms | 3.22, 3.51 |
+| New | 1.45, 1.39 | 5.5 / 8.6, 5.6 / 14.9 | 0.8 / 1.4, 0.8 / 1.5 | 35, 30 ms | 2.65, 2.62 |
 
 **The target of 2 s is missed, and the step is no faster there,** although one machine had predicted 0.45 s instead of 0.73. I did not separate its queue, its copies and its arithmetic at that size.
 
