@@ -64,6 +64,16 @@ The main job on separate machines, with seed 41, in one verified run each. The m
 | Shards with a last commit, of 12 | 11 | 0 | |
 | An upload's wait for its receipt: mean; 99% | 3.6; 5.8 | **4.2; 6.3** | |
 
+Two later pairs of runs against deead80c had all of this round's changes:
+
+| Median seconds, in each run | deead80c | Now |
+|---|---|---|
+| The main job's sum | 1.16, 1.04 | 0.69, 0.30 |
+| Its wait for a receipt; the 99th percentile | 3.6, 3.3; 5.8, 5.1 | 4.9, 4.5; 7.2, 6.4 |
+| A job of 6,000 in the portfolio: the sum | 1.4, 1.3 | 0.9, 1.0 |
+| Its store | 3.2, 2.3 | 1.9, 1.8 |
+| Its close to the next opening, against a target of 2 | 9.6, 11.5 | 5.5, 5.6 |
+
 ### The last two changes
 
 They answer the portfolio's run at 0955097a, in which the hosts took 45% of two coordinators' time. A healthy leader's store took 0.9 s in the median, and 3.9 s when the slowest coordinator derived too.
@@ -75,7 +85,7 @@ A version whose store takes 6 s is published with every update although an owner
 
 ## The price
 
-- **A receipt at the close comes 0.6 to 0.8 s later,** from the manifest. Those replies now fall into the next opening.
+- **A receipt at the close comes 0.6 to 1.3 s later,** from the manifest. Those replies now fall into the next opening.
 - **A leader that is lost with a region can cost a reopening for about 0.6 s longer, if publications are slow.** `python -m experiments.replica_delay` kills an aggregator at nine times after a close, on the virtual clock, before the last two changes.
   These are the seconds from the close to the publication, with the leader lost too. With a surviving leader they differed by at most 0.5 s, and never rose.
 
@@ -105,5 +115,5 @@ Rounds reached their deadlines with 1 to 40 of 50 updates, as in [the open bug](
 
 ## What remains
 
-The gap is 0.5 s above its limit: the optimizer 0.24, the store 0.16 and the summary 0.08. A step of the portfolio's synthetic jobs takes 0.40 s on five cores, of which 0.32 are the optimizer's arithmetic, and 0.1 of that is one serial function, `advance_evidence`.
+In the portfolio the store is still the longest step, and I did not find out why. Alone, the gap was 0.5 s above its limit: the optimizer 0.24, the store 0.16 and the summary 0.08. A step of the portfolio's synthetic jobs takes 0.40 s on five cores, of which 0.32 are the optimizer's arithmetic, and 0.1 of that is one serial function, `advance_evidence`.
 **A version still has 44 MB on every coordinator.** The optimizer's state is float32 that the next step needs bit for bit.
