@@ -311,3 +311,8 @@ The optimizer now runs in a worker process, and the sums cross the regions once 
 
 An open round's devices are now served before the next cohorts, and the first round competes with fewer of them. Loopback has no link that fills.
 **Did the wait for the download and the late first round go?** That needs the ninth question's machines, for one run.
+
+## The twelfth question
+
+The runs above were single ones, on different machines. **Against deead80c on the same machines, how long do the main job and the portfolio's rounds now take, and what does a region's loss cost?**
+That needs the ninth and the tenth question's machines, with both builds in turn.
