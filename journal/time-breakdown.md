@@ -298,21 +298,181 @@ The floor of the added wait is about 8 s: 3.5 s until the loss is detected and t
 
 ## The ninth question
 
-Since deead80c, over a hundred bug fixes have changed the rounds, the first download and the coordinators. Loopback has neither the regions nor enough cores for the phones, so it cannot tell
+Since deead80c, the bug fixes have changed the rounds, the first download and the coordinators. Loopback has neither the regions nor enough cores for the phones, so it cannot tell
 **what the fixes cost the main job, what a phone waits for between the opening and the end of its download, and what the leader waits for between 90% of the uploads and the close.**
 That needs the machines of [the method](#method), with one run of each build, and profiles of a few nodes.
+
+## The ninth answer: the fixes cost 22 s, all at the start
+
+One verified run of each, with seed 41, on one set of machines whose hosts took 1% to 7% of their time. c7f64379 has the fixes, and none of the later speed work.
+
+| | Seconds | Round 1 opens | Version 3 | The next 15 rounds | Phone GB | Server CPU-seconds per round |
+|---|---|---|---|---|---|---|
+| deead80c | 158 | 10.2 | 32.4 | 125.7 | 159 | 145 |
+| c7f64379 | 180 | 27.4 | 57.0 | 123.5 | 194 | 167 |
+
+The cause is the [precise version 0](bugs/trained-model-gets-coarse-first-copy.md), which three cohorts prefetch at once. The later rounds are as long as before.
+
+| Wait | What it was for, at c7f64379 |
+|---|---|
+| 1.0 s in a download | The files were ready 0.3 to 0.8 s after the opening. Each machine then sent 1 GB within 2.5 s, at up to 620 MB/s of the 700 that it can. |
+| 1.7 s from 90% of the uploads to the close | The plan's budget of 5.5 s, which follows earlier arrivals and so contains the first wait. In 13 of 20 rounds the quorum or the usual updates came after it. The leader's loop was 11% busy. |
+| 2.0 s from the close to the next opening | The sum took 0.95 s, the optimizer 0.34, the store 0.24, the shards' close 0.22 and three commits 0.25. |
+
+I had expected a queue in the tunnels, but pings rose only from 85 to 100 ms. The earlier remedy, more loops per job, was also mostly wrong: they were 62% to 75% busy for most of that burst.
 
 ## The tenth question
 
 The optimizer now runs in a worker process, and the sums cross the regions once per region. A sixth of the cohorts does not load the coordinators, and the full size needs ten times one machine's cores.
 **What do the two changes gain beside 23 other jobs, and which step is the longest now?** That needs the eighth question's machines, with a fourth core for the phones, for one run without a fault.
 
+**The times of that run, at 0955097a, are void:** two coordinators lost 45% of their time to their hosts. Six rounds of 6,000 had 8.3 s from the close to the next opening, and the store was the longest step, with 3.1 s.
+All 132 versions were verified. A coordinator and its worker had 3.03 GB without a fault, and 72 of 95 rounds were sealed before their publication.
+
 ## The eleventh question
 
 An open round's devices are now served before the next cohorts, and the first round competes with fewer of them. Loopback has no link that fills.
 **Did the wait for the download and the late first round go?** That needs the ninth question's machines, for one run.
 
+One verified run at 4d6f1036, with seed 41 and 4% to 7% of steal time, took **147 s:** 27.3 s and 17 rounds of 7.1 s. The download's wait fell to 0.57 s, and the close to the opening to 1.4 s.
+Round 1 opened no sooner, and [round 2 waited 7 s](opening-order.md#the-second-round) on idle links.
+
 ## The twelfth question
 
 The runs above were single ones, on different machines. **Against deead80c on the same machines, how long do the main job and the portfolio's rounds now take, and what does a region's loss cost?**
 That needs the ninth and the tenth question's machines, with both builds in turn.
+
+## Against deead80c: the portfolio's gap is halved, and the main job has about paid for the fixes
+
+The new build is 57d3ae00. Both benchmarks ran side by side on separate machines, with fresh data for each run, after a short discarded run of each build. Steal is the share of time that the hosts took.
+
+| Target | deead80c | New | Goal | |
+|---|---|---|---|---|
+| The main job's seconds to target | 168, 164, 165 | 166, 156, 164 | 130 | **Missed** |
+| A job of 6,000 beside 23 others, from its close to the next opening: median | 9.6, 11.5, 11.0 | 5.5, 5.6, 5.3 | 2 | **Missed** |
+| The same at 90% | 17.7, 18.2, 17.2 | 8.6, 14.9, 8.8 | 4 | **Missed** |
+| That job's round over the main job's alone, by the medians | 2.1 | 1.8 | 1.25 | **Missed** |
+| The longest wait that a region's loss added to a job | Waits of 37 to 114 s | 48 s; 16 s for the median job | 15 | **Missed** |
+| Attempts lost in that run; versions verified | 0; all | 0; all 441 | 0; all | Met |
+| Elections with and without the loss | 9; 4 | 1; 0 | 1; 0 | Met |
+| Most jobs on one of the three survivors | 24 | 9 | 10 | Met |
+| A coordinator's peak memory through the loss | 4.7 GB | 3.03 GB | 3 | **Missed** narrowly |
+
+The last five rows of deead80c are [an independent tester's run](bugs/portfolio-collapses-under-overload.md) on other machines, and those of the new build are one run.
+
+### The main job
+
+Seed 58, on which nothing was tuned. Every version of all six runs was verified, and no attempt was abandoned.
+
+| In this order | Seconds | Round 1 opens | Rounds | Seconds per round | Close to opening | Phone GB | Server CPU-seconds per round | Steal of the aggregators, % |
+|---|---|---|---|---|---|---|---|---|
+| deead80c | 168 | 10.8 | 19 | 8.3 | 2.4 | 169 | 131 | 16 |
+| **New** | **166** | 27.0 | 18 | 7.7 | 1.9 | 184 | 135 | 17 |
+| deead80c | 164 | 10.2 | 19 | 8.1 | 2.2 | 171 | 128 | 12 |
+| **New** | **156** | 27.6 | 18 | 7.1 | 1.5 | 184 | 126 | 10 |
+| deead80c | 165 | 9.9 | 19 | 8.1 | 2.2 | 169 | 121 | 11 |
+| **New** | **164** | 27.1 | 19 | 7.2 | 1.7 | 197 | 124 | 8 |
+
+**The medians are equal within the noise, and the new build sends 9% more bytes.** Its rounds are 0.9 s shorter, which returns the 17 s that [the fixes](#the-ninth-answer-the-fixes-cost-22-s-all-at-the-start) add before round 1.
+The 147 s of the eleventh question had another seed, one round less and better machines. Round 2 no longer waits: version 2 came 5 to 7 s after version 1.
+
+The limit is 87 s as counted [above](#against-d4def0b-069-of-its-time), or about 104 s with the 17 s in which a phone of 1 Mbit/s fetches the precise version 0.
+The second pair, in seconds from the opening, as half / 90% / last, and as medians over the rounds from the third:
+
+| Phase | deead80c | New | Long tail, new |
+|---|---|---|---|
+| Assigned | 0.38 / 1.39 / 3.79 | 0.52 / 1.28 / 3.46 | 2.18 |
+| Downloaded | 2.08 / 3.21 / 5.59 | 1.53 / 2.59 / 4.92 | 2.33 |
+| Uploaded | 3.67 / 4.56 / 5.89 | 3.51 / 4.18 / 5.90 | 1.72 |
+| Closed | 5.95 | 6.04 | |
+| Version derived | 7.45 / 7.61 / 7.66 | 7.07 / 7.14 / 7.16 | 0.02 |
+| The next round is open | 8.13 | 7.46 | |
+
+| Until 90% have uploaded, or per request | deead80c | New |
+|---|---|---|
+| One of the first 90% of the phones: its own transfers and training; waiting, after its assignment | 1.7 s; 1.3 s | 1.7 s; 1.0 s |
+| An aggregator's loop on a core; its machine's CPU, traffic and disk | 79%; 46%, 422 MB/s, 0 | 78%; 46%, 392 MB/s, 0 |
+| A coordinator's loop; its disk | 13%; 6% | 13%; 6% |
+| A check-in; a download's head, as median / slowest 1% | 0.60 / 5.1 s; 0.39 / 3.2 s | 0.64 / 5.1 s; 0.25 / 2.5 s |
+| An upload's receipt | 3.3 / 5.1 s | **4.5 / 6.4 s,** since most now follow the publication |
+
+The last tenth of the phones had slower links (22 against 32 Mbit/s), 0.5 s more work of their own, and 0.7 s more of waiting.
+
+### The portfolio
+
+Each run had 200 s without a fault, during the fleet's arrival. A job's rounds count from its second, and the rates from second 90. No attempt was abandoned.
+**All six are invalid,** since 14 to 24 of the 45 phone machines had a saturated process at some time, even with 4 cores. Every version of the new runs was verified, and none of the old.
+
+| In this order | Rounds of 6,000 | Close to opening: median / 90% | The round | Versions a minute | Elections | Coordinator, GB | Phone MB per update | Steal of the coordinators: mean; worst, % |
+|---|---|---|---|---|---|---|---|---|
+| deead80c | 12 | 9.6 / 17.7 | 16.0 / 24.0 | 65 | 1 | 3.2 | 2.5 | 15; 25 |
+| **New** | 19 | **5.5 / 8.6** | 12.7 / 17.4 | 87 | 0 | 2.7 | 2.6 | 12; 20 |
+| deead80c | 11 | 11.5 / 18.2 | 17.2 / 26.6 | 64 | 3 | 3.5 | 2.8 | 11; 28 |
+| **New** | 15 | **5.6 / 14.9** | 13.2 / 26.6 | 83 | 0 | 2.6 | 2.7 | 13; 23 |
+| deead80c | 10 | 11.0 / 17.2 | 18.3 / 27.0 | 67 | 0 | 3.6 | 2.6 | 7; 14 |
+| **New** | 17 | **5.3 / 8.8** | 13.2 / 22.1 | 90 | 0 | 2.6 | 2.6 | 6; 11 |
+
+A coordinator's memory is the peak proportional set size of all its processes but etcd, sampled every 5 s. The largest aggregator had 1.4 to 1.6 GB with deead80c, and 1.5 to 2.0 GB now.
+The jobs of 6,000 had their first version after 89 to 108 s with deead80c, and after 97 to 121 s now.
+
+**The runs of one job alone on these machines are void.** They were the first after each build's start, their simulators were saturated, and they had only three or four versions, 10 to 20 s apart.
+The ratio above therefore uses the main job's round on its own machines, which has real training and fewer aggregators.
+
+The first pair. The phones are those of one job of 6,000, over 3 and 8 rounds, in seconds from the opening as half / 90% / last. The steps are those of all three, as median / 90%.
+
+| Phase | deead80c | New | Limit |
+|---|---|---|---|
+| Assigned | 0.3 / 0.7 / 3.0 | 0.6 / 1.4 / 3.7 | |
+| Downloaded | 2.0 / 3.5 / 5.8 | 1.0 / 2.2 / 4.9 | |
+| Uploaded | 2.8 / 4.1 / 6.0 | 3.1 / 4.0 / 5.2 | |
+| Closed | 6.0 | 5.3 | 3.5 |
+| The close's commit; the shards' close | 0.5 / 2.0; 0.4 / 0.9 | 0.2 / 0.4; 0.3 / 0.6 | 0.9 for this row and all below |
+| The sum | 1.4 / 4.5 | 0.9 / 2.1 | 0.35 |
+| The optimizer, with its queue | 0.8 / 1.4 | 0.8 / 1.4 | 0.1 |
+| **The store on a majority** | 3.2 / 9.2 | **1.9 / 4.4** | |
+| The publication's commit | 1.2 / 2.6 | 0.6 / 1.4 | |
+| From the publication to the opening | 1.5 / 3.8 | 0.0 / 2.0. The publication's transaction opened 125 of all jobs' 161 rounds. | |
+
+| Means, or per request | deead80c | New |
+|---|---|---|
+| A coordinator's machine: CPU; disk busy; traffic | 33%; 16%; 77 MB/s | 40%; 17%; 99 MB/s |
+| Its loop: on a core; lag | 52%; 70 ms | 66%; 35 ms |
+| Per version: traffic of all five; writes of each | 360 MB; 47 MB | 342 MB; 49 MB |
+| An aggregator's loop; its machine's CPU and traffic | 61%; 49%, 176 MB/s | 72%; 57%, 251 MB/s |
+| A download's head; an upload's receipt, as median / slowest 1% | 0.32 / 2.3 s; 3.5 / 6.2 s | 0.09 / 1.2 s; 4.0 / 7.7 s |
+
+The last phones had slower links and 0.5 s more work. The slowest rounds mostly waited for the coordinators. In the second new run, **etcd's leadership had to be moved back twice without a fault,**
+the coordinators lost their etcd majority for 2 to 7 s at a time for 25 s, and commits took up to 10 s. A coordinator had 27% of steal then, but I did not establish the cause.
+In the third, rounds stayed open for up to 24 s while aggregators missed heartbeats and 28 shards moved, against at most 2 with deead80c and 7 and 16 in the other new runs. Their loops are busier now, at 72% against 62%.
+
+### The loss of a region
+
+The third new run went on. After 199 s, the region with two coordinators and the cluster's leader was cut off for 150 s. I followed the catch-up for 31 s, which is not to its end. The coordinators' steal was at most 9%.
+
+| Median / 90% / worst | No fault (109 s) | Region lost (150 s) | After its return (31 s) |
+|---|---|---|---|
+| Versions a minute | 90 | 74 | 64 |
+| A round of 6,000 | 13.2 / 22.1 / 29.7 | 14.0 / 29.7 / 63.1 | 14.8 / 18.3 / 18.3 |
+| Its close to the next opening | 5.3 / 8.8 / 9.6 | 7.3 / 15.1 / 57.8 | 7.9 / 10.1 / 10.3 |
+| Its store | 1.2 / 3.4 / 5.3 | 1.3 / 5.9 / 38.8 | 2.0 / 3.9 / 4.1 |
+| A coordinator's peak, GB | 2.62 | 3.03 | 2.97 |
+| An aggregator's peak, GB | 2.0 | 2.1 | 2.1 |
+
+The jobs' longest waits were 8 to 27 s above their usual rounds, **and 48 s for one,** against a floor of about 8 s. Ten of the 24 were within 15 s. That is no better than the 8 to 24 s [at 77aff7f2](#the-eighth-answer-the-jobs-keep-publishing).
+The new leader took over after 7 s. For the next minute the survivors' loops lagged by 35 to 155 ms in the mean, against 24 ms before.
+
+**The worst job waited 39 s for one store.** The loss came between its close and its publication. Two survivors derived the version again, and the third, which every majority then needs, logged no derivation.
+No log says what that store waited for, and I did not reproduce it.
+
+### What stands in the way of these targets
+
+| Seconds | Measurement | What it needs |
+|---|---|---|
+| 17, once | Round 1 opens at 27 s. The links are full from 8 to 27 s with 63 GB for three cohorts, and the slowest phones need that long anyway. | A small first copy that is safe for a trained model too |
+| 1.9 per round | The close follows 90% of the uploads by that long. Downloads end 0.6 s sooner than before, but the budget stayed at 5.1 s, and the close at 6.0 s. | A plan that turns shorter waits into shorter rounds, without dropping the slow links' dialects |
+| 0.6 per round | The close to the opening takes 1.5 s against 0.9: the optimizer 0.45, the sum 0.3, the shards' close 0.24 and the store 0.18. | [A faster step](round-bytes.md#what-remains) |
+| 1.9 in the portfolio | The store. Each coordinator still fetches 27 MB/s of blobs on its loop, at 0.9 s per blob, and writes 49 MB per version. | Blobs outside the loop, or fewer of them. [A process for transfers](worker-process.md) was tried on one machine only. |
+| Up to 40 after a loss | The waits above their floor. The survivors' loops lag while they take over the lost jobs, and every store needs all three. | The cause of the long store first, and then the row above |
+| 1.7 in the portfolio | The sum and the optimizer take twice as long as alone. Each coordinator also sends 150 polls a second, and even those take 0.16 s. | Fewer polls, and a second worker |
+
+130 s needs rounds of 5.7 s after today's start, or of 6.6 s after deead80c's.

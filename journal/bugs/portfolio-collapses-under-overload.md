@@ -2,8 +2,8 @@
 
 Status: open
 
-**The stall is fixed, and the wait is still too long.** In the latest run, 24 full-size jobs kept publishing while a region was cut off for 150 s, lost no attempt, and had all 368 versions verified.
-Each job's longest wait was 8 to 24 s above its usual round, against a target of 15 s and a floor of about 8 s. A coordinator had 3.07 GiB, against a target of 3 GB.
+**The stall is fixed, and the wait is still too long.** In the latest run, 24 full-size jobs kept publishing while a region was cut off for 150 s, lost no attempt, and had all 441 versions verified.
+Each job's longest wait was 8 to 27 s above its usual round, and one job's 48 s, against a target of 15 s and a floor of about 8 s. A coordinator with its worker had 3.03 GB, against a target of 3 GB.
 
 | [Run](../time-breakdown.md) | Before a loss | After a region's loss | Verified |
 |---|---|---|---|
@@ -13,6 +13,7 @@ Each job's longest wait was 8 to 24 s above its usual round, against a target of
 | deead80c, by an independent tester (a model) | Rounds of 20 s | Waits of 37 to 114 s, and all jobs on one coordinator | All 336 |
 | deead80c again | Rounds of 19 to 25 s | 3 versions in 95 s | Not tried |
 | 77aff7f2 | Rounds of 14 to 16 s | Waits of 23 to 42 s, and at most 10 jobs on one coordinator | All 368 |
+| 57d3ae00 | Rounds of 13 to 15 s | Waits of 23 to 40 s and one of 60 s, one election, and at most 9 jobs on one coordinator | All 441 |
 
 ## After a region's loss
 
@@ -24,8 +25,11 @@ That all jobs sent their versions at once was [a second cause](../overload-contr
 
 **Cost.** A coordinator that hangs but still answers polls keeps its leaderships for 10 s instead of 2 to 4. A partial partition is acted on up to 2 s later. A loaded leader waits up to 10 s instead of 4 before it sends a version to another follower.
 
-**What remained in that run.** Blobs, sums and the optimizer shared a thread and an interpreter lock with the commits, so every step took two to three times as long on three coordinators.
+**What remained at 77aff7f2.** Blobs, sums and the optimizer shared a thread and an interpreter lock with the commits, so every step took two to three times as long on three coordinators.
 The optimizer now runs in [a worker process](../worker-process.md), and blobs and sums still cross the loop. [No store, plan or move of a shard is repeated](../control-path.md) without need, and a round has one commit less.
+
+**Those changes halved the time from a close to the next opening, but not the wait after a loss** ([run](../time-breakdown.md#the-loss-of-a-region)). The survivors' loops still lag for a minute, and one store took 39 s
+after only two of the three had derived its version. **Next:** find what that store waited for, and take the blobs off the loop.
 
 ## While the fleet arrives
 
