@@ -24,7 +24,10 @@ async def find_upload_provenance(
     async def search_job(job: Job) -> None:
         for page_index in _list_searched_pages(job):
             try:
-                for record in await versions.read_page(job, page_index):
+                # A portfolio can have hundreds of untrained jobs, which need no read of etcd.
+                is_trained = job.latest.version > 0
+                page = await versions.read_page(job, page_index) if is_trained else [job.latest]
+                for record in page:
                     # A rollback repeats a model, which only its first version has trained.
                     if record.model_digest == digest or record.tensor_digest == tensor_digest:
                         provenance = await read_provenance(versions, jobs, job, record)

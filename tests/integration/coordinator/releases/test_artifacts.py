@@ -24,7 +24,7 @@ from rookfl.cluster.backup.restore import IncompleteRestoreError, restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.tensors import compute_digest
 from testkit.fault_proxy import FaultProxy
-from testkit.jobs import Device, send_request
+from testkit.jobs import Device, Job, create_config, send_request
 from testkit.operations import delete_job, run_command
 from testkit.waiting import wait_until
 from tests.integration.client.device_programs import JAVASCRIPT_CLIENT
@@ -56,8 +56,12 @@ async def fetch_words(job, device_id="phone"):
     return await client.download_model((await client.get_release()).artifacts["vocabulary"])
 
 
-async def test_artifacts_are_staged_withdrawn_repaired_and_deleted(create_job, tmp_path):
-    job = await create_job(1, 1)
+async def test_artifacts_are_staged_withdrawn_repaired_and_deleted(
+    create_cluster, transport, tmp_path
+):
+    # A scrub visits every job in turn, and the shared cluster can have over 100.
+    job = Job(create_cluster(), transport)
+    await job.create(create_config(1, 1))
     await release_words(job, OLD_WORDS)
     (path := tmp_path / "a=b.txt").write_bytes(NEW_WORDS)
     options = "--version=0", "--skip-gate", "--percentage=50", f"--artifact=vocabulary={path}"
