@@ -25,7 +25,12 @@ No tester has run the fixes of those 39 bugs. The nginx configuration and the ke
 - The `partition_clients` fault did not reproduce the bugs for which it was added. Their own tests do.
 - The state machine of backups runs 2 seeds of 25 random steps.
 - Only 4 of the 130 generated cases ran on the new clipping and first steps, and the 8 MB LSTM did not.
-- A tester judged three changed tests weaker: `test_check_has_the_counts_of_the_plain_guard`, the cases of `gate_scores.py`, and the loss in `test_first_step`. The timing bounds of the closing tests are wider since rounds [fail only at their deadline](closing-from-arrivals.md).
+- Three tests that a tester had judged weaker are strict again, except that today's first step has looser bounds than the deleted rule had. The timing bounds of the closing tests are wider since rounds [fail only at their deadline](closing-from-arrivals.md).
+- A reviewer (a model) read the 30 test files that the speed work changed, and judged three still weaker:
+  `test_closing_from_arrivals.py` gives devices a timeout of 15 s, since three of 20 s can miss the deadline; `test_held_check_ins.py` lets members report before they leave;
+  and `test_guard_sampling.py` bounds the scorers per check, where two checks can share an interval. The [LiteRT and Keras examples](bugs/random-model-without-correct-guess-starts-slowly.md) train longer.
+- The tester of the speed changes injected about 50 faults on slow cores, with models of 1 MB and three coordinators. That is weak evidence against narrow races.
+- The scenarios of `tests/state_machine` draw from one generator, so an unrelated change reshuffles them. `test_isolation.py` and `test_early_derivation.py` have each failed on some other seed.
 
 ## Leads
 
@@ -39,6 +44,9 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 | Tensors | Constant buffers drift in a secure job. The roles of `get_extra_state` values and of quantized Keras weights are unchecked. |
 | Gates and guards | One device with 10,000 examples dominates its group's mean. The entry job's gate has no evaluators if routes cover the fleet. The guard pauses a job that starts from zeros and has a class of 2%. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. Repeating a 0.6.0 `query create` of heavy hitters returns `job_exists`. |
+| Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. A version once had a `copy_lookahead` although its round should have had no differences. With more than four derivations, a step holds its slot while it fetches its parent. |
+| Exit marker | An empty marker counts as locked. An etcd that is killed again and again for its memory keeps its priority, so another member may wait for it. |
+| Key holders | `cluster status` shows a holder as ready while it lacks the ledgers. A `conflict` budget spreads to each holder that loses its disk. |
 | Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |
 
 These leads were examined later.
