@@ -168,8 +168,9 @@ async def test_job_is_blocked_before_the_disks_fill_and_a_policy_resumes_it(
             await wait_for_metric(job, name, "etcd_connected", 1)
 
         policy = {"recent_version_count": 4, "versions_per_doubling": 0}
-        await job.operator.update_config(job.job_id, {"retention": policy})
         version = blocked.latest.version + 2
+        # Three further rounds would prune the parent before its verification.
+        await job.operator.update_config(job.job_id, {"retention": policy, "max_version": version})
         await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
         training.cancel()
         assert set((await job.wait_for_values(version))["a"]) == {1 + version}
