@@ -83,8 +83,11 @@ class Observer:
         # One transaction can publish a round and open the next.
         is_same_round = old_heads and new_heads and old_heads[0].round_id == new_heads[0].round_id
         if (previous_job := old.jobs.get(self.job_id)) and job.active_round:
-            if previous_job.active_round:
-                assert job.config == previous_job.config, "an active round's settings changed"
+            if previous_round := previous_job.active_round:
+                expected_config = previous_job.config
+                if previous_round.round_id != job.active_round.round_id:
+                    expected_config = previous_job.next_config or expected_config
+                assert job.config == expected_config, "an active round's settings changed"
             if not is_same_round:
                 assert previous_job.is_running, "a paused job opened a round"
                 assert job.is_running, "a job was paused and opened a round"
