@@ -96,15 +96,19 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
     job = await create_job(4, 4, draw_values(0, 1), **settings)
     await open_round(job, await invite_cohort(job, "first"))
     second = await invite_cohort(job, "second")
-    # The first round's duration predicts how much time the third cohort has.
-    await asyncio.sleep(6)
+    # The first round's duration predicts how much time the third cohort has. A catch-up takes
+    # 2.2 s of it, and is too small a gain above 36 s.
+    await asyncio.sleep(16)
     values = await publish_step(job, 1)
     await open_round(job, second)
     third = await invite_cohort(job, "third")
 
+    # An aggregator trusts a report only from a member that it has told its round. It holds a
+    # repeated status for seconds, which would use up the time for a catch-up, so this one is new.
+    for phone in third:
+        await wait_for_reply(job, phone, Invitation, ready={"download_bytes_per_second": 1e6})
+
     async def report_first_version(phone, speed):
-        # An aggregator trusts a report only from a member that it has told its round.
-        await wait_for_reply(job, phone, Invitation, encodings=ENCODINGS)
         fields = {
             "encodings": ENCODINGS,
             "ready": {"download_bytes_per_second": speed},
@@ -116,13 +120,13 @@ async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(crea
     fields = {"encodings": ENCODINGS, "link_class": 3}
     far = (await wait_for_reply(job, third[2], Invitation, **fields)).prefetch
     assert far.difference.size < 0.7 * third[2].prefetch.difference.size
-    fields |= {"ready": {"download_bytes_per_second": 2 * REPORTED_SPEED}}
+    fields |= {"ready": {"download_bytes_per_second": REPORTED_SPEED}}
     reply = await wait_for_reply(job, third[2], Invitation, prefetched_digest=far.digest, **fields)
     assert reply.prefetch.digest == third[2].prefetch.digest
     assert reply.prefetch.difference.base_digest == far.digest
 
     # The fast device's reply is held, which uses up the time for a catch-up, so it comes last.
-    slow, fast = await asyncio.gather(*map(report_first_version, third, [2 * REPORTED_SPEED, 1e9]))
+    slow, fast = await asyncio.gather(*map(report_first_version, third, [REPORTED_SPEED, 1e9]))
     assert slow.prefetch.digest == third[0].prefetch.digest
     assert (slow.prefetch.difference.base_digest, fast.prefetch) == (
         second[0].prefetch.digest,

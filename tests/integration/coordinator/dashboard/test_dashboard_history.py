@@ -31,6 +31,9 @@ async def test_attempt_outlives_its_job_record_a_restart_and_a_corrupt_archive(
     job, started_at = Job(cluster, transport), time.time()
     await job.create(create_config(2, 2))
     await job.open_round()
+    # Only the leader copies the plan's strata, while the round is open, and it may be killed below.
+    await open_job(pages[0], job, cluster.operator_urls[1], "&round=1")
+    await expect(pages[0].locator("#strata")).to_contain_text("0 of 2")
     await job.report_updates(UPDATE)
     _, abandoned = await job.wait_for_round_end()
     assert started_at < abandoned.ended_unix_time < time.time()
