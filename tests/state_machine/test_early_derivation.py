@@ -105,11 +105,16 @@ def test_aggregator_reads_the_plan_unless_it_was_sent_the_stored_one(monkeypatch
         round_ids.append(round_id)
         return await read_plan(store, job_id, round_id)
 
+    async def fetch_plan_late(cache, *arguments, fetch_plan=RoundCache._fetch_plan):
+        # The request with the plan can be slower than the watch that shows the opening.
+        await asyncio.sleep(0.2)
+        return await fetch_plan(cache, *arguments)
+
+    monkeypatch.setattr(RoundCache, "_fetch_plan", fetch_plan_late)
     monkeypatch.setattr(RoundCache, "stage_plan", stage_changed_plan)
     monkeypatch.setattr(round_cache, "read_planned_round", record_read)
     publish_versions(monkeypatch, keep_reply)
-    # A request can be slower than the watch.
-    assert len(round_ids) <= 3 if is_stored_plan else len(round_ids) >= 9
+    assert round_ids == [] if is_stored_plan else len(round_ids) >= 9, round_ids
 
 
 async def report_other_digest(request, reply):
