@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 from testkit.clusters import add_upload_listeners
 from testkit.jobs import Job, create_config, send_request
+from testkit.waiting import poll_until
 
 
 async def test_uploads_use_their_own_listener_and_fail_over(create_cluster, transport):
@@ -31,6 +32,9 @@ async def test_uploads_use_their_own_listener_and_fail_over(create_cluster, tran
     assert await job.wait_for_values(1) == {"a": [1 + 3, 2 + 6], "b": [10 + 4]}
 
     entry_url = cluster.read_node_config(next(iter(names.values()))).listener.url
-    reply = await send_request(transport, "GET", f"{entry_url}/v1/outages", first.token)
-    assert upload_url in reply.json["dead_urls"]
+    # A shard can move before its owner's heartbeat has expired.
+    reply = await poll_until(
+        lambda: send_request(transport, "GET", f"{entry_url}/v1/outages", first.token),
+        lambda reply: upload_url in reply.json["dead_urls"],
+    )
     assert not names.keys() & reply.json["dead_urls"]
