@@ -6,6 +6,7 @@ Each large locale is a slice, so the key holders enforce its minimum size like a
 import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import accumulate
 
 import msgspec
 import numpy as np
@@ -38,7 +39,7 @@ _COUNT_MARGIN, _NOISE_MARGIN = 3.0, 10.0
 _MAX_SLICE_COUNT = 32
 # Each node derives the descriptor, also that of a round which an earlier release has opened.
 _FIRST_WIDENED_FORMAT = 7
-# An earlier release ignores `SecurePlan.pooled_fraction`.
+# An earlier release ignores `SecurePlan.pooled_fractions`.
 _FIRST_SPLIT_FORMAT = 7
 
 
@@ -85,19 +86,22 @@ def add_locale_slices(
     del listed[_MAX_SLICE_COUNT - 1 :]
     pooled = [name for name in ranked if name not in listed]
     missing_count = min_count - sum(expected_counts[name] for name in pooled)
-    fraction: float | UnsetType = UNSET
+    fractions: tuple[float, ...] | UnsetType = UNSET
     if listed and pooled and missing_count > 0:
-        # If possible, the pool takes a locale that it then represents, or else part of the largest.
+        # If possible, the pool takes a locale that it then represents, or else parts of the largest.
         min_size = sum(invited_counts[n] for n in pooled) * MIN_POOL_SHARE / (1 - MIN_POOL_SHARE)
         represented = next((n for n in listed[::-1] if invited_counts[n] > min_size), None)
-        can_split = expected_counts[listed[0]] - missing_count >= min_count
+        counts = [expected_counts[name] for name in listed]
+        # The largest locales shrink to one size, which maximizes the smallest slice.
+        kept_count = max((x - missing_count) / n for n, x in enumerate(accumulate(counts), 1))
+        can_split = kept_count >= min_count
         if represented is None and can_split and config.format_version >= _FIRST_SPLIT_FORMAT:
-            fraction = missing_count / expected_counts[listed[0]]
+            fractions = tuple(1 - kept_count / x for x in counts if x > kept_count)
         else:
             listed.remove(listed[-1] if represented is None else represented)
     locales = *listed, *[POOLED_STRATUM] * (len(listed) < len(ranked))
     secure = SecurePlan(len(locales), scores.SCORE_BIT_COUNT, 1.0, 0, slice_locales=locales)
-    return structs.replace(plan, secure=structs.replace(secure, pooled_fraction=fraction))
+    return structs.replace(plan, secure=structs.replace(secure, pooled_fractions=fractions))
 
 
 def list_subject_digests(models: Sequence[EvaluatedModel]) -> tuple[str, ...]:

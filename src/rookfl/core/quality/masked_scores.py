@@ -66,7 +66,7 @@ class _Slice(NamedTuple):
     # Of each word.
     noise_deviation: float
     rounding_deviation: float
-    # The invitations that `SecurePlan.pooled_fraction` adds. They count in their own locale's size.
+    # The invitations that `pooled_fractions` adds. They count in their own locale's size.
     moved_count: float
 
     @property
@@ -114,13 +114,13 @@ def summarize_masked_scores(
     assert secure.slice_locales
     invited_counts, pooled_counts = [0] * secure.slice_count, Counter[str]()
     for name, stratum in plan.strata.items():
-        index = select_slice(structs.replace(secure, pooled_fraction=UNSET), "", name)
+        index = select_slice(structs.replace(secure, pooled_fractions=UNSET), "", name)
         invited_counts[index] += stratum.invited_count
         if secure.slice_locales[index] == POOLED_STRATUM != (locale := split_stratum(name)[0]):
             pooled_counts[locale] += stratum.invited_count
     moved_counts = np.zeros(secure.slice_count)
-    if secure.pooled_fraction:
-        moved_counts[[0, -1]] = np.multiply((-1, 1), secure.pooled_fraction * invited_counts[0])
+    for index, fraction in enumerate(secure.pooled_fractions or ()):
+        moved_counts[[index, -1]] += np.multiply((-1, 1), fraction * invited_counts[index])
     max_size = MIN_POOL_SHARE * (pooled_counts.total() + moved_counts[-1])
     omitted_size = max((count for count in pooled_counts.values() if count < max_size), default=0)
     weights: list[list[float]] = [[] for _ in invited_counts]

@@ -25,8 +25,9 @@ class SecurePlan(Struct, frozen=True):
     lacks_dropout_history: bool | UnsetType = UNSET
     # In an evaluation: the locale of each slice. The last also has every other locale.
     slice_locales: tuple[str, ...] | UnsetType = UNSET
-    # This fraction of the first locale's devices is in the last slice, which has too few others.
-    pooled_fraction: float | UnsetType = UNSET
+    # For each of the first slices: the fraction of its locale's devices that is in the last slice,
+    # which has too few others.
+    pooled_fractions: tuple[float, ...] | UnsetType = UNSET
     # Only format 5 sets the last two. A job of format 4 has `RoundPlan.exact` in this round.
     allows_exact: bool | UnsetType = UNSET
     # The clip norm follows from it, after an attempt whose clip norm did not fit the norms.

@@ -41,10 +41,12 @@ def select_slice(secure: SecurePlan, pseudonym: str, stratum: str) -> int:
     if not (locales := secure.slice_locales):
         return get_slice_index(pseudonym, secure.slice_count)
     locale = split_stratum(stratum)[0]
-    if secure.pooled_fraction and locale == locales[0]:
-        position = get_slice_index(pseudonym, _POSITION_COUNT) / _POSITION_COUNT
-        return len(locales) - 1 if position < secure.pooled_fraction else 0
-    return locales.index(locale) if locale in locales else len(locales) - 1
+    pool_index, fractions = len(locales) - 1, secure.pooled_fractions or ()
+    index = locales.index(locale) if locale in locales else pool_index
+    if index >= len(fractions):
+        return index
+    position = get_slice_index(pseudonym, _POSITION_COUNT) / _POSITION_COUNT
+    return pool_index if position < fractions[index] else index
 
 
 def plan_segments(lengths: Sequence[int], slice_count: int, is_private: bool) -> list[Segment]:

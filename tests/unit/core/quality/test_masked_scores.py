@@ -6,6 +6,7 @@ import re
 import numpy as np
 import pytest
 
+from rookfl.core.aggregation.masked_evaluations import add_locale_slices, create_weighted_plan
 from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.privacy.accounting import open_account
@@ -18,11 +19,11 @@ from rookfl.core.quality.paired_scores import (
     get_worst_value,
     sum_reports,
 )
+from rookfl.core.records.manifest import LearningState
 from rookfl.core.records.quality import GroupCounts
 from rookfl.core.records.releases import Gate
 from rookfl.protocol.job_config import convert_job_config
 from testkit import virtual_evaluations
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.virtual_evaluations import evaluate_masked
 
 TABLE = {"secure_aggregation": {}, "metrics": {"accuracy": [0, 1]}}
@@ -181,15 +182,35 @@ def test_overall_interval_covers_the_fleet_if_the_pool_has_part_of_a_locale():
     assert np.abs(errors).max() < 3
 
 
-@mark_known_bug("small-secure-cohort-pools-large-locale")
-def test_gate_passes_if_no_locale_can_spare_devices_for_the_pool():
+@pytest.mark.parametrize("harmed_locale", [None, "l0", "l7"])
+def test_gate_is_right_if_no_single_locale_can_fill_the_pool(harmed_locale):
     generator, devices = np.random.default_rng(13), []
     for locale, count in [(f"l{index}", 480) for index in range(8)] + [("sw", 80)]:
-        devices += draw_devices(generator, {locale: 0.05}, count)
+        change = -0.05 if locale == harmed_locale else 0.05
+        devices += draw_devices(generator, {locale: change}, count)
     failures = list_gate_failures(Gate(), evaluate_masked(CONFIG, devices, generator), CONFIG)
-    assert all("raise cohort_size" in failure for failure in failures)
-    with expect_bug():
-        assert failures == []
+    expected = [f"accuracy with locale={harmed_locale} is worse"] * bool(harmed_locale)
+    assert [failure.partition(":")[0] for failure in failures] == expected
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_each_slice_expects_the_minimum_if_the_cohort_has_enough_devices(seed):
+    generator = np.random.default_rng(seed)
+    # With a completion rate of 0.5, a slice needs 374 invitations.
+    counts = generator.integers(374, 600, generator.integers(2, 12)).tolist()
+    rare_count = int(generator.integers(70, 370))
+    cells = {(f"l{index}/0", 0): count for index, count in enumerate(counts)}
+    plan = create_weighted_plan(CONFIG, LearningState(1.0), cells | {("sw/0", 0): rare_count})
+
+    secure = add_locale_slices(CONFIG, plan, HolderPolicy(), 0).secure
+
+    can_fill_pool = sum(counts) + rare_count >= 373.3 * (len(counts) + 1)
+    assert secure.slice_count == len(counts) + can_fill_pool
+    if can_fill_pool:
+        slice_counts = np.array([*sorted(counts, reverse=True), rare_count], float)
+        for index, fraction in enumerate(secure.pooled_fractions):
+            slice_counts[[index, -1]] += np.multiply((-1, 1), fraction * slice_counts[index])
+        assert slice_counts.min() == pytest.approx(373.2, abs=0.1) == slice_counts[-1]
 
 
 def test_large_locale_in_a_filled_pool_is_not_represented_by_it():
