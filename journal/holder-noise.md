@@ -64,7 +64,7 @@ A holder cannot tell a first start from a loss, so a new cluster copies empty le
 A page is encrypted with a key from the two holders' pinned signing keys. Signatures would have shown the servers the tags of deleted jobs. The page is bound to its sender, its first row and a random ID
 of the new database, so servers can neither replay one from before the loss, nor skip rows, nor return a holder's own page to it. They can only withhold pages, and the holder then refuses.
 
-A false page only adds refusals: lists are united, and a job ID with two budgets gets none.
+One false page only adds refusals: lists are united, and a job ID gets the budget with the [most votes](bugs/single-holders-budget-spreads.md), or none in a tie.
 
 The first version had pages of 4 MiB, and ran `np.unique` on every list inside the transaction. On busy cores that held the database for over 5 s, and another request failed with "database is locked".
 Pages now have 1 MiB, and only lists that differ are united.

@@ -12,6 +12,6 @@ A second tester showed that 8 such refusals in a row marked the holder as failed
 **Rejected.** The order of the keys is no evidence: the tester removed the last one.
 
 **Cost and limits.** The holder's database has one more table. One holder that removes a key by mistake, or falsely says so, excludes all of that key's devices until it is corrected or stopped.
-[Two cases](removed-enrollment-key-is-overruled.md) remain.
+[A late reply](late-holder-is-overruled.md) was fixed later, and [one case](removed-enrollment-key-is-overruled.md) remains.
 
 **Test.** `test_holder_that_removed_an_enrollment_key_is_not_overruled` and `test_removed_enrollment_key_is_refused` in `tests/integration/key_holder/test_key_holders.py`.

@@ -8,6 +8,6 @@ An independent tester (a model) found it. A mean of half `np.True_` and half `Fa
 
 **Fix.** Every scalar of an array library is converted, and Kotlin counts booleans too. A bare scalar is one invalid value. The default size is the maximum, 64 bytes, and both clients count a longer word in `invalid_value_count`.
 
-**Cost.** To repeat the creation of a stored heavy-hitters query, its file needs `max_word_size = 24`. A word of over 21 such letters is still omitted, because installed apps refuse a larger size.
+**Cost.** To repeat the creation of a stored heavy-hitters query, its file needs `max_word_size = 24`, which the refusal names. A server cannot tell an omitted key from an explicit 64, so it does not guess. A word of over 21 such letters is still omitted, because installed apps refuse a larger size.
 
 **Test.** `test_numpy_scalars_count_like_those_of_python`, `test_default_size_includes_thai_and_tamil_words` and `test_invalid_values_give_the_vector_of_a_device_without_values`.

@@ -10,6 +10,6 @@ A developer (a model) found this remainder of [an earlier fix](rare-locale-fails
 The moved devices count in the pool's weight, so the overall mean is unbiased. They count in their own locale's size, so a gate cannot skip it as a small group.
 
 **Cost.** The largest locale's mean has fewer devices. In that fleet, an equal model of a private job at epsilon 5 needs a tolerance of about 0.028. The pool's mean, `other`, includes the moved devices.
-A plan of format 7 can have `pooled_fraction`. [Smaller cohorts](small-secure-cohort-pools-large-locale.md) are still refused.
+[A later fix](small-secure-cohort-pools-large-locale.md) takes parts of several locales.
 
 **Test.** `test_rare_locales_take_no_large_locales_slice` and the tests after it in `tests/unit/core/quality/test_masked_scores.py`, and `test_pool_of_a_rare_locale_takes_part_of_the_largest_one` in `tests/integration/key_holder/test_masked_evaluations.py`.

@@ -1,20 +1,17 @@
-# A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
+# A holder's removal of an enrollment key is overruled if it has no record of the key
 
-Status: open
+Status: limit
 
-These cases remain of [a fix](enrollment-key-removal-abandons-round.md). While aggregators still have the key, its device gets a receipt. Another holder's restart then abandons the round.
-Removing the key from the aggregators first, a round earlier, avoids both.
+A developer (a model) found this remainder of [a fix](enrollment-key-removal-abandons-round.md). The holder had the key only under release 0.5.0, or before it lost its database.
+While aggregators still have the key, its device gets a receipt. The holder shows as not ready, with the key, and another holder's restart then abandons the round.
+Removing the key from the aggregators first, a round earlier, avoids it. The case of [a late reply](late-holder-is-overruled.md) is fixed.
 
-1. The holder had the key only under release 0.5.0, or before it lost its database. A developer (a model) found this.
-2. Its refusal arrives over 0.1 seconds after the other three replies. An independent tester (a model) showed this with a round trip of 200 ms.
+**Cause.** The holder's files equal those of one that has missed a new key, and so do those of every other node.
 
-**Cause.** Release 0.5.0 stores no keys, so in the first case the holder's files equal those of one that has missed a new key. In the second, the aggregator has stopped waiting.
+**Why no fix exists.** The two histories give the same state, so a rule must treat them alike. It can only obey the holder or overrule it.
+Obeying was the first behavior, and [abandoned 11 of 12 rounds](stale-key-holder-refuses-new-tokens.md) after one mistake. Overruling loses a round only after three faults: the wrong order, a lost database and a second holder's restart.
+The order of the keys is no evidence, because a tester removed the newest one. A copy of the peers' records is none either, because they have the key in both histories.
 
-**Rejected without a prototype.** Obeying an upgraded holder for every key that it lacks restores [a worse bug](stale-key-holder-refuses-new-tokens.md), which abandoned 11 of 12 rounds.
-Waiting longer for every reply lets one slow holder delay all uploads. Waiting only after a holder has reported a removal misses the first such report, which suffices.
+[Rotation](../../docs/key-holders.md#rotation) states the order.
 
-It takes two faults: the wrong order, and a holder that is late or has lost its database. [Rotation](../../docs/key-holders.md#rotation) states the order and the bound.
-
-It was once called a limit, with a passing test of the overruling. The options for case 2 were only reasoned about, so it is open again.
-
-**Test.** Both cases are expected failures of `test_removed_enrollment_key_is_refused` in `tests/integration/key_holder/test_key_holders.py`.
+**Test.** The case `unrecorded_key` of `test_removed_enrollment_key_is_refused` in `tests/integration/key_holder/test_key_holders.py` is an expected failure.

@@ -108,7 +108,8 @@ class RoundCache:
         if evaluation := job.active_evaluation:
             task = EvaluationTask(job.config, planned.plan, classes, evaluation)
             descriptor = derive_score_descriptor(job, round_id, planned, evaluation)
-            protocol = MaskedSum(task, descriptor) if descriptor else PlainSum(task)
+            removed_keys = planned.removed_enrollment_keys
+            protocol = MaskedSum(task, descriptor, removed_keys) if descriptor else PlainSum(task)
         else:
             content = await self._load_model(job_id, job.latest)
             arguments = job, round_id, planned, classes, content
@@ -146,5 +147,5 @@ def _create_training(
     model, roles = decode_model(job.config, content)
     task = TrainingTask(job.config, planned.plan, device_classes, content, model, roles)
     if descriptor := derive_descriptor(job, round_id, planned, task.plan, task.schema):
-        return task, MaskedSum(task, descriptor)
+        return task, MaskedSum(task, descriptor, planned.removed_enrollment_keys)
     return task, PlainSum(task, create_base_vector(task.plan, model))

@@ -131,11 +131,14 @@ class MaskedSum(SumProtocol):
 
     expected_body = "a masked report"
 
-    def __init__(self, task: Task, descriptor: Descriptor) -> None:
+    def __init__(
+        self, task: Task, descriptor: Descriptor, removed_enrollment_keys: Collection[bytes]
+    ) -> None:
         self.value_count = get_sum_length(descriptor)
         self.max_body_size = get_report_size(descriptor)
         self._task = task
         self._descriptor = descriptor
+        self._removed_enrollment_keys = removed_enrollment_keys
         self._metric_factors = get_metric_factors(task.plan)
 
     def create_assignment(self, pseudonym: bytes, stratum: str) -> SecureAssignment:
@@ -216,7 +219,9 @@ class MaskedSum(SumProtocol):
             )
         residual = compute_residual(descriptor, masked)
         registration = descriptor, header, envelopes, report.device_id
-        if residual != await key_holders.register_report(*registration):
+        if residual != await key_holders.register_report(
+            *registration, self._removed_enrollment_keys
+        ):
             message = "the report's checksum is wrong: it is corrupted, or masked with other seeds"
             raise RefusalError(ErrorCode.MALFORMED_UPDATE, message)
         return MaskedUpdate(expected, SealedSeeds(header.encode(), envelopes), *masked.values)

@@ -18,6 +18,8 @@ from rookfl.system.serialization.hashing import hash_parts
 _TAG_DTYPE = np.dtype("<u8")
 # It equals no budget, so the holder endorses no sum of that job ID.
 _CONFLICTING_BUDGET = b"conflict"
+# The holder's own record outweighs one other holder's, and only all three others replace it.
+_OWN_VOTE_INDICES = -1, -2
 
 
 class RepeatedDeviceError(MaskingError):
@@ -42,6 +44,10 @@ def create_tables(database: sqlite3.Connection) -> None:
     database.execute(
         "CREATE TABLE IF NOT EXISTS noised_lists (job_id TEXT, series_name TEXT, "
         "sum_index INTEGER, tags BLOB, PRIMARY KEY (job_id, series_name, sum_index))"
+    )
+    database.execute(
+        "CREATE TABLE IF NOT EXISTS budget_votes (job_id TEXT, holder_index INTEGER, budget BLOB, "
+        "PRIMARY KEY (job_id, holder_index))"
     )
 
 
@@ -103,19 +109,32 @@ def insert_sum(
     )
 
 
-def merge_budget(database: sqlite3.Connection, job_id: str, budget: bytes | None) -> None:
-    """Add another holder's record. It may be false, so it can only add refusals."""
-    database.execute(
-        "INSERT INTO budgets VALUES (?, ?) "
-        "ON CONFLICT (job_id) DO UPDATE SET budget = ? WHERE budget IS NOT excluded.budget",
-        (job_id, budget, _CONFLICTING_BUDGET),
-    )
+def merge_budget(
+    database: sqlite3.Connection, job_id: str, peer_index: int, budget: bytes | None
+) -> None:
+    """Add another holder's record. The budget with the most votes is stored, and a tie has none.
+
+    Three holders have the budget of a released sum. The fourth may have that of a lost attempt.
+    """
+    if not database.execute("SELECT 1 FROM budget_votes WHERE job_id = ?", (job_id,)).fetchall():
+        database.executemany(
+            "INSERT INTO budget_votes SELECT job_id, ?, budget FROM budgets WHERE job_id = ?",
+            [(index, job_id) for index in _OWN_VOTE_INDICES],
+        )
+    database.execute("REPLACE INTO budget_votes VALUES (?, ?, ?)", (job_id, peer_index, budget))
+    (winner, vote_count), *others = database.execute(
+        "SELECT budget, COUNT(*) FROM budget_votes WHERE job_id = ? GROUP BY 1 ORDER BY 2 DESC",
+        (job_id,),
+    ).fetchall()
+    is_tied = any(count == vote_count for _, count in others)
+    row = job_id, _CONFLICTING_BUDGET if is_tied else winner
+    database.execute("REPLACE INTO budgets VALUES (?, ?)", row)
 
 
 def merge_list(
     database: sqlite3.Connection, job_id: str, series_name: str, sum_index: int, tags: bytes
 ) -> None:
-    """Like `merge_budget`. Two holders can have different lists if only one was released."""
+    """Unite another holder's list with the stored one. They can differ if only one was released."""
     if len(tags) % _TAG_DTYPE.itemsize:
         raise MaskingError(f"tags has {len(tags)} bytes; expected a multiple of 8")
     key = job_id, series_name, sum_index

@@ -109,15 +109,16 @@ class EndorsementCounts:
             if shutil.disk_usage(self._path).free < _MIN_FREE_BYTES:
                 raise UnavailableError("the disk of data_directory is full")
 
-    def record_enrollment_keys(self, keys: list[str]) -> set[bytes]:
-        """Store `keys`, and return the UTF-8 encoding of each other key that was ever stored."""
+    def record_enrollment_keys(self, keys: list[str]) -> list[bytes]:
+        """Store `keys`, and return the UTF-8 encoding of each other stored key, newest first."""
         current_keys = {key.encode() for key in keys}
         with self._open_transaction() as database:
             database.execute("CREATE TABLE IF NOT EXISTS enrollment_keys (key BLOB)")
-            stored_keys = {key for (key,) in database.execute("SELECT key FROM enrollment_keys")}
-            for key in current_keys - stored_keys:
+            query = "SELECT key FROM enrollment_keys ORDER BY rowid DESC"
+            stored_keys = [key for (key,) in database.execute(query)]
+            for key in current_keys.difference(stored_keys):
                 database.execute("INSERT INTO enrollment_keys VALUES (?)", (key,))
-        return stored_keys - current_keys
+        return [key for key in stored_keys if key not in current_keys]
 
     def read_count(self, attempt: Attempt) -> int:
         with self._open_transaction() as database:

@@ -96,6 +96,7 @@ def create_table(database: sqlite3.Connection, is_incomplete: bool) -> None:
         "recovery_id BLOB, job_id TEXT, series_name TEXT, sum_index INTEGER)"
     )
     if is_incomplete:
+        database.execute("DELETE FROM budget_votes")
         recovery_id = secrets.token_bytes(16)
         database.executemany(
             "REPLACE INTO ledger_recovery VALUES (?, ?, ?, ?, ?)",
@@ -135,7 +136,7 @@ def insert_page(database: sqlite3.Connection, peer_index: int, page: PageContent
     if database.execute(query, (peer_index,)).fetchone() != page.start_key:
         return
     for row in page.rows:
-        budget_ledger.merge_budget(database, row.job_id, row.budget)
+        budget_ledger.merge_budget(database, row.job_id, peer_index, row.budget)
         if row.sum_index:
             budget_ledger.merge_list(database, row.job_id, row.series_name, row.sum_index, row.tags)
     if page.rows:

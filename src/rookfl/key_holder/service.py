@@ -145,7 +145,9 @@ class KeyHolder:
         # Devices verify only `base_digest`, so a `tensor_digest` never replaces it.
         digests = attempt.base_digest, request.tensor_digest or attempt.base_digest
         listed = self._counts.read_devices(digests)
-        reply_fields = policy, listed.device_count, last_index, bool(self.config.job_budgets)
+        has_budgets = bool(self.config.job_budgets)
+        removed_keys = self._removed_enrollment_keys[: messages.MAX_REMOVED_KEY_COUNT]
+        reply_fields = policy, listed.device_count, last_index, has_budgets, removed_keys
         with self._lock:
             unused = [k for k in self._unused_keys.values() if k.attempt.job_id == attempt.job_id]
             for item in unused:

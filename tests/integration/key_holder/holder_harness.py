@@ -32,10 +32,13 @@ class Harness:
     def __init__(self, cluster, client):
         self.cluster, self.client = cluster, client
         self.job_id, self.base_digest = secrets.token_hex(4), secrets.token_hex(32)
+        # Those of the last attempt, which a round's plan stores.
+        self.removed_keys = ()
 
     async def open_attempt(self, round_id=1, base_version=0, **options):
         attempt = Attempt(self.job_id, round_id, base_version, self.base_digest)
         created = await self.client.create_attempt_keys(attempt, POLICY["min_update_count"])
+        self.removed_keys = created.removed_enrollment_keys
         return create_descriptor(attempt, created.keys, **options)
 
     def create_report(self, descriptor, device_id, **options):
@@ -49,7 +52,8 @@ class Harness:
 
     async def register_reports(self, descriptor, reports):
         async def register_report(item):
-            residual = await self.client.register_report(descriptor, *item.entry, item.device_id)
+            arguments = *item.entry, item.device_id, self.removed_keys
+            residual = await self.client.register_report(descriptor, *arguments)
             assert residual == compute_residual(descriptor, item.report.masked)
 
         await asyncio.gather(*map(register_report, reports))

@@ -202,17 +202,17 @@ async def test_holder_that_removed_an_enrollment_key_is_not_overruled(
     [
         "consecutive_reports",
         pytest.param("unrecorded_key", marks=mark_known_bug("removed-enrollment-key-is-overruled")),
-        pytest.param("late_reply", marks=mark_known_bug("removed-enrollment-key-is-overruled")),
+        "late_reply",
     ],
 )
 async def test_removed_enrollment_key_is_refused(rotating_holders, tmp_path, monkeypatch, case):
     holders, key = rotating_holders, (tmp_path / "leaked.key").read_text()
     await holders.restart_holders(0, erase_disk=case == "unrecorded_key")
     descriptor = await holders.open_attempt()
-    send_request = holders.client.connections[0].send_request
+    send_request, delays = holders.client.connections[0].send_request, [2]
 
     async def send_delayed_request(*arguments):
-        await asyncio.sleep(2)
+        await asyncio.sleep(delays.pop() if delays else 0.3)
         return await send_request(*arguments)
 
     if case == "late_reply":
@@ -222,7 +222,7 @@ async def test_removed_enrollment_key_is_refused(rotating_holders, tmp_path, mon
     for index in range(20):
         report = create_device_report(descriptor, key, f"leaked-{index}")
         with (
-            contextlib.nullcontext() if case == "consecutive_reports" else expect_bug(),
+            expect_bug() if case == "unrecorded_key" else contextlib.nullcontext(),
             pytest.raises(RefusalError, match="key holder 0 refused"),
         ):
             await holders.register_reports(descriptor, [report])

@@ -356,6 +356,41 @@ def test_ledger_with_another_budget_cannot_replace_the_true_one(holders, peer_in
         holders.open_attempt(false_noise, indices=[0])
 
 
+@pytest.mark.parametrize("peer_indices", list(itertools.permutations([1, 2, 3])))
+@pytest.mark.parametrize("stray_noise", [plan_noise(1, budget=SINGLE_USE_BUDGET), None])
+def test_budget_of_a_single_holder_does_not_spread(holders, peer_indices, stray_noise):
+    holders.open_attempt(stray_noise)
+    holders.endorse_list(3)
+    holders.read_noise(plan_noise(1), indices=(0, 1, 2))
+
+    holders.lose_disk(0)
+    for peer_index in peer_indices:
+        holders.copy_ledger(0, peer_index)
+    for index in 1, 2, 3:
+        holders.read_noise(plan_noise(index + 1), indices=(0, 1, 2))
+        holders.lose_disk(index)
+        for peer_index in {0, 1, 2, 3} - {index}:
+            holders.copy_ledger(index, peer_index)
+
+    assert len(holders.read_noise(plan_noise(5))) > 0
+    for index in range(4):
+        with pytest.raises(RefusalError, match="another privacy budget"):
+            holders.open_attempt(stray_noise, indices=[index])
+
+
+def test_two_ledgers_do_not_replace_the_budget_of_a_copied_database(holders, tmp_path):
+    false_noise, attempt = plan_noise(1, budget=SINGLE_USE_BUDGET), Attempt("job", 9, 9, "model")
+    for index, noise in enumerate([plan_noise(1), false_noise, false_noise]):
+        counts = EndorsementCounts(holders.get_path(index))
+        assert counts.increment_count(attempt, counts.read_count(attempt), ["m"], ["d"], noise)
+    shutil.copy(holders.get_path(0), tmp_path / "copy").replace(holders.get_path(0))
+    holders.holders[0] = holders.start_holder(0)
+    for peer_index in 1, 2:
+        holders.copy_ledger(0, peer_index)
+    with pytest.raises(RefusalError, match="another privacy budget"):
+        holders.open_attempt(false_noise, indices=[0])
+
+
 def test_different_lists_with_one_index_are_united(holders):
     noise, attempt = plan_noise(1), Attempt("job", 9, 9, "model")
     for index in 1, 2:

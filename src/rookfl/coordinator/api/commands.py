@@ -154,8 +154,15 @@ class JobCommands:
             )
         job = snapshot.jobs[job_id]
         if job.config.query and job.config.query != config.query:
+            requested = structs.asdict(config.query) if config.query else {}
+            stored = ", ".join(
+                f"query.{key} = {value!r:.100}"
+                for key, value in structs.asdict(job.config.query).items()
+                if value != requested.get(key)
+            )
             message = (
-                f"query {job_id!r} exists with other settings, and has one budget; use another name"
+                f"query {job_id!r} exists with {stored}, and has one budget; "
+                "repeat those settings, or use another name"
             )
             raise RefusalError(ErrorCode.JOB_EXISTS, message)
         digest = publication.record.model_digest

@@ -249,7 +249,7 @@ class RoundOpener:
         setup: SumSetup,
     ) -> Opening:
         plan, device_classes, budget = task_plan
-        attempt_keys, holder_policy, base_counts, noise = setup
+        attempt_keys, holder_policy, base_counts, noise, removed_keys = setup
         budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
         plan = task.add_slices(job, plan, holder_policy) if holder_policy else plan
         aggregators = self._view.snapshot.get_job_aggregators(job.job_id)
@@ -274,7 +274,7 @@ class RoundOpener:
             )
             return start_round(current)[0] if is_unchanged else None
 
-        keys = attempt_keys, holder_policy, noise
+        keys = attempt_keys, holder_policy, noise, removed_keys
         planned = PlannedRound(unstored_cohort, plan, device_classes, shard_indices, *keys)
         return Opening(open_unchanged_round, planned, start_round(job)[1])
 

@@ -47,6 +47,7 @@ class SumSetup(NamedTuple):
     holder_policy: HolderPolicy | None = None
     base_counts: BaseCounts | UnsetType = UNSET
     noise: NoisePlan | None = None
+    removed_enrollment_keys: tuple[bytes, ...] = ()
 
 
 class SumProtocol(ABC):
@@ -139,14 +140,14 @@ class MaskedSum(SumProtocol):
         assert request
         assert settings
         try:
-            keys, policy, listed_counts, noise = await request.task
+            keys, policy, listed_counts, noise, removed_keys = await request.task
         except UnavailableError as error:
             is_spent = isinstance(error, SumsExhaustedError) and not request.is_evaluation
             error_type = TrainingBudgetSpentError if is_spent else JobBlockedError
             raise error_type(f"no secure round can open: {error.message}") from error
         if request.is_evaluation:
             # Devices keep no history of evaluations, and the task fits its slices to the policy.
-            return SumSetup(keys, policy, job.base_counts, noise)
+            return SumSetup(keys, policy, job.base_counts, noise, removed_keys)
         slice_count = settings.get_slice_count(job.config.quorum, job.is_private)
         minimum = max(policy.min_slice_update_count, policy.min_effective_size)
         if job.config.quorum < slice_count * minimum:
@@ -155,7 +156,7 @@ class MaskedSum(SumProtocol):
                 f"quorum is {job.config.quorum}; raise it, or lower secure_aggregation.slice_count"
             )
         attempt_keys, base_counts = select_attempt_keys(job, keys, listed_counts)
-        return SumSetup(attempt_keys, policy, base_counts, noise)
+        return SumSetup(attempt_keys, policy, base_counts, noise, removed_keys)
 
     async def find_shortage(self, snapshot: Snapshot, job: Job, active: Round) -> str | None:
         planned = await self._load_plan(active.round_id)

@@ -88,7 +88,7 @@ def add_locale_slices(
     missing_count = min_count - sum(expected_counts[name] for name in pooled)
     fractions: tuple[float, ...] | UnsetType = UNSET
     if listed and pooled and missing_count > 0:
-        # If possible, the pool takes a locale that it then represents, or else parts of the largest.
+        # The pool takes a locale that it then represents, or else parts of the largest ones.
         min_size = sum(invited_counts[n] for n in pooled) * MIN_POOL_SHARE / (1 - MIN_POOL_SHARE)
         represented = next((n for n in listed[::-1] if invited_counts[n] > min_size), None)
         counts = [expected_counts[name] for name in listed]

@@ -345,6 +345,8 @@ class PlannedRound(Struct, frozen=True, omit_defaults=True):
     attempt_keys: tuple[AttemptKey, ...] = ()
     holder_policy: HolderPolicy | None = None
     noise: NoisePlan | None = None
+    # A key holder refuses their tokens, so an aggregator that has one waits for every holder.
+    removed_enrollment_keys: tuple[bytes, ...] = ()
 
 
 class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):

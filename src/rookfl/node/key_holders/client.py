@@ -87,7 +87,9 @@ class AttemptKeys(NamedTuple):
     policy: HolderPolicy
     # By holder index: `CreatedKey.listed_device_count`.
     listed_device_counts: dict[int, int]
-    noise: NoisePlan | None = None
+    noise: NoisePlan | None
+    # Of any of these holders.
+    removed_enrollment_keys: tuple[bytes, ...]
 
 
 class AttemptLostError(UnavailableError):
@@ -106,6 +108,7 @@ class KeyHolderClient:
         self._node_timeout_seconds = config.node_timeout_seconds
         self._timeout_seconds = _TIMEOUT_FACTOR * config.node_timeout_seconds
         enrollment_keys = config.enrollment_keys if isinstance(config, AggregatorConfig) else []
+        self._enrollment_keys = enrollment_keys
         self.connections = [
             HolderConnection(
                 session, config.key_holders, index, self._timeout_seconds, enrollment_keys
@@ -165,7 +168,8 @@ class KeyHolderClient:
         keys = tuple(reply.key for reply in replies.values())
         policy = combine_policies(reply.policy for reply in replies.values())
         counts = {index: reply.listed_device_count for index, reply in replies.items()}
-        return AttemptKeys(keys, policy, counts, noise)
+        removed_keys = {key for reply in replies.values() for key in reply.removed_enrollment_keys}
+        return AttemptKeys(keys, policy, counts, noise, tuple(sorted(removed_keys)))
 
     async def register_report(
         self,
@@ -173,10 +177,12 @@ class KeyHolderClient:
         header: ReportHeader,
         envelopes: Mapping[int, bytes],
         device_id: str,
+        removed_enrollment_keys: Collection[bytes] = (),
     ) -> bytes:
         """Return the `compute_residual` that the report's masked vector must have.
 
         `device_id` is that of the bearer token, so that no device can upload another's report.
+        `removed_enrollment_keys` is that of `AttemptKeys`.
         Raise `RefusalError` if the key holders refuse the envelopes.
         """
         results: dict[int, bytes | str | ProtocolError] = {}
@@ -201,10 +207,13 @@ class KeyHolderClient:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 await is_decided.wait()
+        # A holder that has removed one of this node's keys may refuse a report that three accept.
+        expects_refusal = any(k.encode() in removed_enrollment_keys for k in self._enrollment_keys)
+        fourth_seconds = timeout_seconds if expects_refusal else _FOURTH_REGISTRATION_SECONDS
         for index in envelopes.keys() - results.keys():
             if (connection := self.connections[index]).is_accepting:
                 try:
-                    await asyncio.wait_for(is_complete.wait(), _FOURTH_REGISTRATION_SECONDS)
+                    await asyncio.wait_for(is_complete.wait(), fourth_seconds)
                 except TimeoutError:
                     connection.is_responsive = False
         causes = {index: result for index, result in results.items() if isinstance(result, str)}

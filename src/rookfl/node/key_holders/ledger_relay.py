@@ -25,7 +25,7 @@ class LedgerRelay:
         # By the indices of the recipient and the sender. The result is the cause of a failure.
         self._tasks: dict[tuple[int, int], asyncio.Task[str | None]] = {}
 
-    def start_copies(self, status: messages.HolderStatus) -> list[asyncio.Task[str | None]]:
+    def _start_copies(self, status: messages.HolderStatus) -> list[asyncio.Task[str | None]]:
         """Return a task for each ledger that the holder of `status` lacks."""
         senders = status.ledger_recovery.start_keys if status.ledger_recovery else {}
         keys = [(status.holder_index, sender_index) for sender_index in senders]
@@ -36,13 +36,13 @@ class LedgerRelay:
 
     async def wait_for_copies(self, status: messages.HolderStatus) -> None:
         """Return once the holder of `status` accepts noised sums, or raise `UnavailableError`."""
-        pending = set(self.start_copies(status))
+        pending = set(self._start_copies(status))
         causes: list[str] = []
         while len(pending) + len(causes) > messages.MAX_MISSING_LEDGER_COUNT:
             if not pending:
                 name = self._connections[status.holder_index].address.name
                 raise UnavailableError(
-                    f"{name} cannot copy two budget ledgers: {'; '.join(causes)}"
+                    f"{name} cannot copy two budget ledgers: {'; '.join(sorted(causes))}"
                 )
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             causes += [cause for task in done if (cause := task.result())]

@@ -24,6 +24,7 @@ KEY_HOLDER_PATH = "/v1/key-holder"
 MAX_LEDGER_PAGE_SIZE = 8 * 2**20
 # Of the three other holders' ledgers. Two of them have each released sum.
 MAX_MISSING_LEDGER_COUNT = 1
+MAX_REMOVED_KEY_COUNT = 64
 
 # A job ID, the name of a series and the index of a sum.
 LedgerKey = tuple[str, str, Annotated[int, Meta(ge=-1, le=MAX_SUM_COUNT)]]
@@ -56,6 +57,10 @@ class CreatedKey(Struct, frozen=True):
     # Of the series of `noise`. The key is unusable unless `noise` has a larger index.
     last_noise_index: Annotated[int, Meta(ge=0, le=MAX_SUM_COUNT)] | None = None
     has_job_budgets: bool = False
+    # The UTF-8 encodings of the newest keys that it had in `enrollment_keys` at an earlier start.
+    removed_enrollment_keys: Annotated[
+        list[Annotated[bytes, Meta(max_length=64)]], Meta(max_length=MAX_REMOVED_KEY_COUNT)
+    ] = []
 
 
 class RegisterReports(Struct, frozen=True, tag=True):

@@ -8,7 +8,8 @@ import logging
 
 from rookfl.core.masking.descriptor import HOLDER_COUNT
 from rookfl.node.key_holders.client import KeyHolderClient
-from rookfl.protocol.errors import ProtocolError
+from rookfl.node.key_holders.messages import HolderStatus
+from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.protocol.operator import KeyHolderStatus
 
 _POLL_SECONDS = 2.0
@@ -48,12 +49,26 @@ class KeyHolderMonitor:
         except ProtocolError as error:
             problem = str(error).removeprefix(f"{error.code}: ")
             return KeyHolderStatus(address.name, address.url, is_ready=False, problem=problem)
-        if self._client.relays_ledgers:
-            self._client.ledger_relay.start_copies(status)
+        ledger_problem = await self._copy_ledgers(status) if self._client.relays_ledgers else None
+        problems = "; ".join(filter(None, [status.problem, ledger_problem]))
         return KeyHolderStatus(
             address.name,
             address.url,
-            is_ready=status.problem is None,
-            problem=status.problem,
+            is_ready=not problems,
+            problem=problems or None,
             public_key=status.signing_key.hex(),
         )
+
+    async def _copy_ledgers(self, status: HolderStatus) -> str | None:
+        """Return why the holder still refuses private jobs. The copies outlast this call."""
+        name = self._client.connections[status.holder_index].address.name
+        try:
+            async with asyncio.timeout(_POLL_SECONDS):
+                await self._client.ledger_relay.wait_for_copies(status)
+        except TimeoutError:
+            cause = f"{name} is still copying two budget ledgers"
+        except UnavailableError as error:
+            cause = error.message
+        else:
+            return None
+        return f"{cause} (it serves no private job until it has them)"
