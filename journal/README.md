@@ -249,13 +249,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [random-model-without-correct-guess-starts-slowly](bugs/random-model-without-correct-guess-starts-slowly.md): A random model whose first round has no correct guess starts about ten rounds late
 - [recovered-holder-is-omitted-from-retries](bugs/recovered-holder-is-omitted-from-retries.md): After a key holder's disk is replaced, retries of that version tolerate no further restart
-- [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [restarted-etcd-votes-without-priority](bugs/restarted-etcd-votes-without-priority.md): A reverted member loses a confirmed write if the lagging member's etcd has exited once
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [secure-metrics-cap-example-counts](bugs/secure-metrics-cap-example-counts.md): A secure job's metric means count at most `max_example_count` examples per device
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [silent-dropouts-cost-a-deadline](bugs/silent-dropouts-cost-a-deadline.md): A round that silent dropouts leave below its quorum waits for its whole deadline
-- [small-secure-cohort-pools-large-locale](bugs/small-secure-cohort-pools-large-locale.md): A secure gate refuses if no locale can spare devices for the pool of rare ones
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
 - [uploaded-model-has-no-lineage](bugs/uploaded-model-has-no-lineage.md): A private job releases a non-private model that was exported and uploaded
@@ -264,6 +262,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [private-gate-refuses-full-cohort](bugs/private-gate-refuses-full-cohort.md): A private default gate refuses a much better model with a full cohort
+- [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
@@ -469,6 +468,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [held-response-hides-invitation](bugs/held-response-hides-invitation.md): A device that was stopped after a prefetch gets no invitation to its next round
 - [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
 - [holder-restarts-hide-combination](bugs/holder-restarts-hide-combination.md): Key holders that were down in turn released four sums that isolated a device
+- [holder-without-ledgers-shows-as-ready](bugs/holder-without-ledgers-shows-as-ready.md): A key holder showed as ready while it refused every private round
 - [holders-forget-sum-after-10000](bugs/holders-forget-sum-after-10000.md): Key holders forgot a sum after 10,000 others, and not the stated 20,000
 - [host-and-port-become-local-directory](bugs/host-and-port-become-local-directory.md): `user@nas01:22/srv/backup` and an unexpanded `~/backup` became local directories
 - [imprecise-secure-version-is-unmarked](bugs/imprecise-secure-version-is-unmarked.md): A secure version with a large rounding error has no mark
@@ -512,6 +512,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [large-model-stalls-event-loops](bugs/large-model-stalls-event-loops.md): A 256 MiB model stalled the event loops
 - [large-norm-prevents-secure-retry](bugs/large-norm-prevents-secure-retry.md): One large norm disabled the retry of a secure job's clip norm
 - [last-good-version-has-poisoned-round](bugs/last-good-version-has-poisoned-round.md): The guard's last good version had a poisoned round
+- [late-holder-is-overruled](bugs/late-holder-is-overruled.md): A holder's removal of an enrollment key was overruled if it answered late
 - [late-slow-minority-learns-slowly](bugs/late-slow-minority-learns-slowly.md): A slow group that joined late left the model over 3 points behind 20 rounds later
 - [leader-cut-from-job-aggregators](bugs/leader-cut-from-job-aggregators.md): A job stayed blocked while its leader reached only other jobs' aggregators
 - [leader-omits-unreachable-key-holder](bugs/leader-omits-unreachable-key-holder.md): A leader that lacked one key holder kept leading
@@ -746,6 +747,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
 - [signing-refusal-is-outvoted](bugs/signing-refusal-is-outvoted.md): A key holder's refusal after the dry run was outvoted
 - [simulator-hides-repeated-devices](bugs/simulator-hides-repeated-devices.md): A second secure simulation of one model stalls without a cause
+- [single-holders-budget-spreads](bugs/single-holders-budget-spreads.md): One key holder's record of another budget spread, and blocked a private job for good
 - [single-large-update-blocks-job](bugs/single-large-update-blocks-job.md): One large update cost a secure job of plain averaging two sums
 - [single-reports-pause-healthy-job](bugs/single-reports-pause-healthy-job.md): Single reports of three different locales pause a healthy job
 - [skipped-release-blocks-job-deletion](bugs/skipped-release-blocks-job-deletion.md): A release that a withdrawal had skipped prevented the deletion of its model's job
@@ -758,6 +760,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [small-equal-tensors-are-merged](bugs/small-equal-tensors-are-merged.md): A secure job tied two layers that started equal and had small deltas
 - [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
 - [small-round-waits-for-deadline](bugs/small-round-waits-for-deadline.md): A round with at most 15 updates waited for its deadline if one device was silent
+- [small-secure-cohort-pools-large-locale](bugs/small-secure-cohort-pools-large-locale.md): A secure gate refused if no single locale could spare devices for the pool of rare ones
 - [sole-key-holder-path-retakes-leadership](bugs/sole-key-holder-path-retakes-leadership.md): The only coordinator with three key holders kept leading without aggregators
 - [source-job-fails-after-archive](bugs/source-job-fails-after-archive.md): No job could start from a version whose manifest was archived
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update

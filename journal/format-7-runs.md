@@ -43,10 +43,9 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 | Rounds | A secure round reopens only for its quorum. |
 | Tensors | Constant buffers drift in a secure job. The roles of `get_extra_state` values and of quantized Keras weights are unchecked. |
 | Gates and guards | One device with 10,000 examples dominates its group's mean. The entry job's gate has no evaluators if routes cover the fleet. The guard pauses a job that starts from zeros and has a class of 2%. |
-| Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. Repeating a 0.6.0 `query create` of heavy hitters returns `job_exists`. |
+| Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. |
 | Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. A version once had a `copy_lookahead` although its round should have had no differences. With more than four derivations, a step holds its slot while it fetches its parent. |
 | Exit marker | An empty marker counts as locked. An etcd that is killed again and again for its memory keeps its priority, so another member may wait for it. |
-| Key holders | `cluster status` shows a holder as ready while it lacks the ledgers. A `conflict` budget spreads to each holder that loses its disk. |
 | Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |
 
 These leads were examined later.
@@ -60,3 +59,6 @@ These leads were examined later.
 | Constant buffers drift in a secure job | No value moved in 6 in-process jobs of 3 rounds, with 2 to 24 devices and 307,200 values. The tester's script timed out on busy cores, so the lead stays. |
 | Rotating a signing key | By reading, it costs one uncancelled noise and [no privacy](holder-noise.md). |
 | A key holder's failed `fsync`, and `chown` | By reading, both cost only availability. An endorsement follows its commit, and a copy keeps its lists and gets new counts. The holder's readiness was not run. |
+| A holder without ledgers shows as ready | [Reproduced and fixed](bugs/holder-without-ledgers-shows-as-ready.md). |
+| A `conflict` budget spreads | [Reproduced and fixed](bugs/single-holders-budget-spreads.md). |
+| Repeating a 0.6.0 `query create` returns `job_exists` | It follows from the [new default](bugs/query-omits-numpy-booleans.md), and the changelog has the step. The refusal now names the stored value. |
