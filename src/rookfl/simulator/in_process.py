@@ -28,7 +28,7 @@ from rookfl.simulator.virtual.parallel import ParallelJob, Workers
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import Tensors, count_parameters, encode_tensors, get_metadata, get_schema
 from rookfl.tensors.control_variates import split_controls
-from rookfl.tensors.layer_names import record_layer_names
+from rookfl.tensors.layer_names import LAYER_NAMES_KEY, get_layer_names, record_layer_names
 from rookfl.tensors.model_import import import_model
 
 # From a close to the next assignment, on one machine.
@@ -128,6 +128,8 @@ class JobRun:
         scorer = Scorer(population, score) if score or not train else None
         self._task = FleetTask(Trainer(population, train), scorer, config)
         self._task.metadata = metadata = get_metadata(content)
+        if not isinstance(model, str | Path | bytes):
+            self._task.metadata = {LAYER_NAMES_KEY: get_layer_names(model) or ""}
         job = ParallelJob(config, tensors, self._fleet, self._task, scenario.seed, metadata)
         self._task.frozen_tensors = select_tensors(job.roles, "frozen")
         size = scenario.emulated_model_size or 4 * count_parameters(get_schema(job.model))

@@ -15,9 +15,11 @@ _texts: dict[int, str] = {}
 
 
 def record_layer_names(model: Tensors, metadata: Metadata) -> None:
-    for array in model.values():
-        _texts[id(array)] = metadata.get(LAYER_NAMES_KEY) or "{}"
-        weakref.finalize(array, _texts.pop, id(array), None)
+    """An empty value means that the file of the arrays is unknown, and so they get no record."""
+    if text := metadata.get(LAYER_NAMES_KEY, "{}"):
+        for array in model.values():
+            _texts[id(array)] = text
+            weakref.finalize(array, _texts.pop, id(array), None)
 
 
 def get_layer_names(model: Tensors) -> str | None:

@@ -13,7 +13,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.rounds.downloads import Grid
 from rookfl.protocol.encodings import decode_quantized, encode_model_copy
 from rookfl.simulator.in_process import simulate_job
-from rookfl.simulator.trainers import _copy_tensors
+from rookfl.simulator.trainers import TrainingFunctionError, _copy_tensors
 from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.layer_names import LAYER_NAMES_KEY
 from testkit.releases import RELEASE_COMMITS, create_release_prefix
@@ -21,6 +21,8 @@ from testkit.releases import RELEASE_COMMITS, create_release_prefix
 os.environ["KERAS_BACKEND"] = "torch"
 
 INPUTS = list(np.random.default_rng(0).normal(size=(2, 5, 32)).astype(np.float32))
+ACTIVATIONS = "sigmoid", "tanh"
+OPTION_FORMS = ["wrapped", "towers", "padding", "later_option"]
 APP = """
 import sys, keras, numpy, torch
 from safetensors.numpy import load_file
@@ -67,6 +69,16 @@ def create_network(form, is_swapped=False, has_dropout=False):
         "uses": lambda: [layers.ReLU()(first(user)), second(user)],
         "constants": lambda: [first(user) * 2, second(user) * 3],
         "symmetric": lambda: [layers.Dense(32)(x(user)) for x in (first, second)],
+        "wrapped": lambda: [
+            layers.TimeDistributed(layers.Dense(32, name))(user[:, None])[:, 0]
+            for name in ACTIVATIONS
+        ],
+        "towers": lambda: [keras.Sequential([layers.Dense(32, x)])(user) for x in ACTIVATIONS],
+        "padding": lambda: [
+            keras.ops.sum(layers.Conv1D(1, 3, padding=x)(user[..., None]), axis=(2,))
+            for x in ("causal", "same")
+        ],
+        "later_option": lambda: [layers.LeakyReLU(x)(layers.Dense(32)(user)) for x in (0.1, 0.9)],
     }[form]()
     if has_dropout:
         branches[0] = layers.Dropout(0.5)(branches[0])
@@ -90,7 +102,7 @@ def compute_error(network, model, expected_network):
 
 
 @pytest.mark.parametrize("has_dropout", [False, True])
-@pytest.mark.parametrize("form", ["inputs", "option", "uses", "constants", "symmetric"])
+@pytest.mark.parametrize("form", ["inputs", "option", "uses", "constants", "symmetric", *OPTION_FORMS])
 def test_order_of_operands_does_not_swap_weights(form, has_dropout, tmp_path):
     from rookfl.client.keras import create_result
 
@@ -99,6 +111,24 @@ def test_order_of_operands_does_not_swap_weights(form, has_dropout, tmp_path):
     assert compute_error(network, model, saved) < 1e-5
     delta = create_result(network, {name: x.copy() for name, x in model.items()}, 1).tensors
     assert not any(x.any() for x in delta.values())
+
+
+@pytest.mark.parametrize("form", OPTION_FORMS)
+def test_network_from_a_keras_file_loads(form, tmp_path):
+    import keras
+
+    model = decode_quantized(save_network(saved := create_network(form), tmp_path))
+    create_network(form, is_swapped=True).save(tmp_path / "app.keras")
+    assert compute_error(keras.saving.load_model(tmp_path / "app.keras"), model, saved) < 1e-5
+
+
+def test_option_of_a_later_keras_release_changes_no_key(tmp_path, monkeypatch):
+    from keras.layers import Dense
+
+    model = decode_quantized(save_network(saved := create_network("towers"), tmp_path))
+    get_config = Dense.get_config
+    monkeypatch.setattr(Dense, "get_config", lambda self: get_config(self) | {"added": 1})
+    assert compute_error(create_network("towers", is_swapped=True), model, saved) < 1e-5
 
 
 def test_other_connections_are_refused(tmp_path):
@@ -174,6 +204,10 @@ def test_simulation_and_evaluation_identify_the_layers(tmp_path):
     arguments = train_unchanged_network, None, config | {"max_version": 1}
     [version] = simulate_job(content, *arguments, score=score_network, process_count=1)
     assert version.mean_score == score_network(version.model) == 1
+    [version] = simulate_job(version.model, *arguments, score=score_network, process_count=1)
+    assert version.mean_score == score_network(version.model) == 1
+    with pytest.raises(TrainingFunctionError, match="decode_quantized"):
+        simulate_job(decode_tensors(content), *arguments, process_count=1)
 
     command = ["evaluate", str(tmp_path / "model"), "--score", f"{__name__}:score_network"]
     result = subprocess.run([sys.executable, "-m", "rookfl", *command], capture_output=True)

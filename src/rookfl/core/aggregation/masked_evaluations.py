@@ -23,7 +23,7 @@ from rookfl.core.quality.scores import widen_range
 from rookfl.core.records.evaluation import POOLED_STRATUM
 from rookfl.core.records.manifest import ClassPlan, LearningState, RoundPlan, StratumPlan
 from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation
-from rookfl.core.records.secure import SecurePlan
+from rookfl.core.records.secure import MAX_LOCALE_SLICE_COUNT, SecurePlan
 from rookfl.core.secure import scores
 from rookfl.core.weighting import completion
 from rookfl.core.weighting.measured_weights import Cell
@@ -36,7 +36,6 @@ _MAX_RELATIVE_WEIGHT, _MAX_PRIVATE_RELATIVE_WEIGHT = 12.0, 2.0
 _ASSUMED_COMPLETION_RATE = 0.5
 # In standard deviations of a slice's number of reports, and of a word's noise.
 _COUNT_MARGIN, _NOISE_MARGIN = 3.0, 10.0
-_MAX_SLICE_COUNT = 32
 # Each node derives the descriptor, also that of a round which an earlier release has opened.
 _FIRST_WIDENED_FORMAT = 7
 # An earlier release ignores `SecurePlan.pooled_fractions`.
@@ -83,7 +82,7 @@ def add_locale_slices(
     min_count = (count + _COUNT_MARGIN * math.sqrt(count - 1)) * 4**abandoned_count
     ranked = sorted(expected_counts, key=lambda name: (-expected_counts[name], name))
     listed = [n for n in ranked if expected_counts[n] >= min_count and n != POOLED_STRATUM]
-    del listed[_MAX_SLICE_COUNT - 1 :]
+    del listed[MAX_LOCALE_SLICE_COUNT - 1 :]
     pooled = [name for name in ranked if name not in listed]
     missing_count = min_count - sum(expected_counts[name] for name in pooled)
     fractions: tuple[float, ...] | UnsetType = UNSET

@@ -7,8 +7,10 @@ from statistics import NormalDist
 from msgspec import UNSET
 
 from rookfl.core.config import JobConfig
+from rookfl.core.records.evaluation import POOLED_STRATUM
 from rookfl.core.records.quality import (
     ALL_DEVICES,
+    LOCALE_DIMENSION,
     OTHER_RELEASE_GROUP,
     OTHER_ROUTE_CAUSE,
     UNCOUNTED_GROUP,
@@ -19,8 +21,10 @@ from rookfl.core.records.quality import (
     GroupScores,
     HiddenGroupTest,
     MetricScores,
+    format_group,
 )
 from rookfl.core.records.releases import Gate
+from rookfl.core.records.secure import MAX_LOCALE_SLICE_COUNT
 
 # The probability above a 95% interval.
 _INTERVAL_TAIL = 0.025
@@ -318,7 +322,9 @@ def _check_failure_counts(gate: Gate, scores: MetricScores, min_size: float) -> 
             if counts is overall:
                 return
         elif deviation:
-            cohort_factor = max(cohort_factor, _compute_resolvable_share(counts) / max_share)
+            growth = _compute_resolvable_share(counts) / max_share
+            growth = _add_slice_noise(scores, growth) if counts is overall else growth
+            cohort_factor = max(cohort_factor, growth)
             if bound > max_share * device_count:
                 tolerance = max(tolerance, bound / device_count / factor)
                 has_tolerance &= bound < device_count
@@ -334,6 +340,20 @@ def _check_failure_counts(gate: Gate, scores: MetricScores, min_size: float) -> 
             tolerance = math.floor(1000 * tolerance + 1) / 1000
             remedy += f", or accept that many with this evaluation and tolerance {tolerance:g}"
         yield f"{noise_cause} ({remedy})"
+
+
+def _add_slice_noise(scores: MetricScores, cohort_factor: float) -> float:
+    """Raise `cohort_factor` for the pooled locales that then get slices, each with its noise."""
+    pool = scores.counts.get(format_group(LOCALE_DIMENSION, POOLED_STRATUM))
+    if not (pool and scores.max_omitted_group_size and cohort_factor > 1):
+        return cohort_factor
+    # A slice needs more invitations than the largest pooled locale has.
+    slices_per_factor = pool.invited_count / scores.max_omitted_group_size
+    slice_count = len(scores.counts) - 1
+    # It solves factor = cohort_factor * sqrt(1 + factor * slices_per_factor / slice_count).
+    half = cohort_factor**2 * slices_per_factor / slice_count / 2
+    max_factor = cohort_factor * math.sqrt(MAX_LOCALE_SLICE_COUNT / slice_count)
+    return min(half + math.hypot(half, cohort_factor), max_factor)
 
 
 def _compute_noise_margin(counts: GroupCounts, tail_probability: float) -> float:

@@ -7,6 +7,8 @@ from rookfl.core.masking.noise_plans import NoisePlan
 
 # Starts the `abandon_reason` of an attempt whose retry assumes nothing of the updates' norms.
 UNDECODABLE_SUM_REASON = "the unmasked sum is not usable"
+# Of an evaluation, with the pool.
+MAX_LOCALE_SLICE_COUNT = 32
 
 
 class SecurePlan(Struct, frozen=True):

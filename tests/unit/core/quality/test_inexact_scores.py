@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.quality.checks import conclude_check
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.quality.masked_scores import list_paired_counts
@@ -163,6 +164,24 @@ def test_remedy_for_a_noisy_overall_count_also_decides_each_locale():
         devices *= math.ceil(int(size) / len(devices))
         evaluation = evaluate(GATED_JOB, devices, np.random.default_rng(seed))
         pass_count += not list_gate_failures(Gate(), evaluation, config)
+    assert pass_count >= 4
+
+
+def test_remedy_for_a_noisy_count_allows_for_the_slices_of_pooled_locales():
+    def evaluate_cohort(cohort_size, seed):
+        devices = create_devices(cohort_size * 2 // 5, "en", 1.0, 7.0)
+        for index in range(20):
+            devices += create_devices(cohort_size * 3 // 100, f"l{index}", 1.0, 7.0)
+        generator, policy = np.random.default_rng(seed), HolderPolicy(1, 10, 1)
+        return virtual_evaluations.evaluate_masked(config, devices, generator, account, policy)
+
+    config, account = create_job(SECURE | {"metrics": {"loss": [0, 8]}}, epsilon=1.7, delta=1e-8)
+    pass_count = 0
+    for seed in range(5):
+        [failure] = list_gate_failures(Gate(), evaluate_cohort(400, seed), config)
+        size = int(re.search(r"cohort_size to (\d+)", failure)[1])
+        pass_count += not list_gate_failures(Gate(), evaluate_cohort(size, seed), config)
+        print(size, pass_count)
     assert pass_count >= 4
 
 
