@@ -20,7 +20,7 @@ A key uses the layer's weighted ancestors, then their options and unary operatio
 `load_weights` now refuses such tensors if two unnamed layers have equal shapes and an equal depth, or are attributes of one layer. The script therefore ends at that refusal. A residual network still loads. The simulator's copies had lost the metadata too, and keep it.
 
 **Limits.** A file of 0.6.0 never had the metadata, and must still open, so it loads by order, as does any file in an app of 0.6.0.
-Branches that differ only in a `Lambda` or in a custom layer's option count as symmetric.
+[A later fix](keras-operands-swap-wrapped-layers.md) adds the other options, and says which branches still count as symmetric.
 
 **Cost.** A later app that changes such a layer's connections or its input's name is refused. A program that reads such a model with `load_file` must call `decode_quantized` instead.
 

@@ -181,7 +181,6 @@ def test_remedy_for_a_noisy_count_allows_for_the_slices_of_pooled_locales():
         [failure] = list_gate_failures(Gate(), evaluate_cohort(400, seed), config)
         size = int(re.search(r"cohort_size to (\d+)", failure)[1])
         pass_count += not list_gate_failures(Gate(), evaluate_cohort(size, seed), config)
-        print(size, pass_count)
     assert pass_count >= 4
 
 
