@@ -42,7 +42,6 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 | Leadership | Placement stops while the cluster's leader is alive but unready. An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
 | Rounds | A secure round reopens only for its quorum. |
 | Tensors | Constant buffers drift in a secure job. The roles of `get_extra_state` values and of quantized Keras weights are unchecked. |
-| Gates and guards | One device with 10,000 examples dominates its group's mean. The entry job's gate has no evaluators if routes cover the fleet. The guard pauses a job that starts from zeros and has a class of 2%. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. |
 | Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. A version once had a `copy_lookahead` although its round should have had no differences. With more than four derivations, a step holds its slot while it fetches its parent. |
 | Exit marker | An empty marker counts as locked. An etcd that is killed again and again for its memory keeps its priority, so another member may wait for it. |
@@ -62,3 +61,6 @@ These leads were examined later.
 | A holder without ledgers shows as ready | [Reproduced and fixed](bugs/holder-without-ledgers-shows-as-ready.md). |
 | A `conflict` budget spreads | [Reproduced and fixed](bugs/single-holders-budget-spreads.md). |
 | Repeating a 0.6.0 `query create` returns `job_exists` | It follows from the [new default](bugs/query-omits-numpy-booleans.md), and the changelog has the step. The refusal now names the stored value. |
+| One device with 10,000 examples dominates its group's mean | True of the charts, but by reading it decides no verdict. Gates and checks count each device once, a mean only starts a check, and the periodic check runs without it. |
+| The entry job's gate has no evaluators if routes cover the fleet | By reading, its evaluation waits for a quorum, so it gives no verdict. No device would get that release. |
+| The guard pauses a job that starts from zeros and has a class of 2% | The pause follows the documented rule. In a simulation with 100 invited, zeros predict the majority and score 0.99. Versions 1 to 3 score 0.61 to 0.69, which is over 1.5 times worse on 84% to 38% of the devices, while every device's loss stays within that factor. Version 7 has 0.99 again. 0.6.0 has the same figures. Exempting version 0 would hide a divergence in the first round, and letting one metric excuse another would hide real harm. |

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from rookfl.client.operator import OperatorClient
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.node.key_holders.client import open_key_holder_client
 from testkit.guides import run_guide
@@ -18,6 +19,7 @@ from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import delete_job
 from testkit.secure_jobs import MODEL, SIZE, create_secure_config, lose_sum, wait_for_blocked_reason
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, poll_until
+from tests.integration.aggregator.invitations import invite_cohort, open_round
 
 
 @pytest.fixture(scope="module")
@@ -137,6 +139,36 @@ async def test_idle_job_keeps_its_budget_through_the_loss_of_every_holders_disk(
     opening = asyncio.create_task(job.open_round())
     await wait_for_blocked_reason(job, "have used all 1 training sums")
     assert opening.cancel()
+
+
+async def test_cohort_that_was_invited_ahead_includes_a_holder_with_an_empty_disk(
+    cluster, transport
+):
+    job = Job(cluster, transport)
+    await job.create(create_secure_config(4, 4, max_cohort_size=4), MODEL)
+    first, *others = await job.open_round()
+    await first.upload_values(MODEL)
+    name = cluster.key_holder_names[0]
+    await asyncio.to_thread(cluster.stop_node, name)
+    shutil.rmtree(cluster.directory / name / "data")
+    await start_holder(cluster, name)
+    # A leader hardly waits for the key of a holder whose last request has failed.
+    for url in cluster.operator_urls:
+        operator = OperatorClient([url], cluster.operator_token, transport)
+        await poll_until(operator.get_cluster, lambda x: all(h.is_ready for h in x.key_holders))
+    devices = await invite_cohort(job, job.job_id)
+    await asyncio.gather(*(device.abort_update() for device in others))
+
+    await open_round(job, devices)
+
+    assert devices[0].assignment.secure.descriptor.holder_indices == [0, 1, 2, 3]
+    await devices[0].upload_values(MODEL)
+    name = cluster.key_holder_names[1]
+    await asyncio.to_thread(cluster.stop_node, name, signal.SIGKILL)
+    await start_holder(cluster, name)
+    await asyncio.gather(*(device.upload_values(MODEL) for device in devices[1:]))
+    await job.wait_for_values(1)
+    assert (await job.operator.get_manifest(job.job_id, 1)).round_id == 2
 
 
 @mark_known_bug("recovered-holder-is-omitted-from-retries")

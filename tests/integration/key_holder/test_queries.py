@@ -119,7 +119,8 @@ async def test_histogram_from_the_command_line_counts_a_device_once(job):
     shares = {row["label"]: row["value"] for row in rows}
     assert shares == pytest.approx({"a": 1.75 / 3, "b": 0.25 / 3, None: 1 / 3}, abs=0.05)
     assert "2 of 2 rounds" in await run_command(job, "query", "status", job.job_id)
-    error = await run_command(job, *arguments, "--max-word-size=9", expected_code=1)
+    options = f"--epsilon={EPSILON}", "--max-word-size=9"
+    error = await run_command(job, *arguments, *options, expected_code=1)
     assert "exists with query.max_word_size = 24, and has one budget" in error
     assert "has one budget" in await run_command(job, *arguments, "--epsilon=9", expected_code=1)
     for refused in (

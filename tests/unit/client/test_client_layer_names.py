@@ -102,7 +102,9 @@ def compute_error(network, model, expected_network):
 
 
 @pytest.mark.parametrize("has_dropout", [False, True])
-@pytest.mark.parametrize("form", ["inputs", "option", "uses", "constants", "symmetric", *OPTION_FORMS])
+@pytest.mark.parametrize(
+    "form", ["inputs", "option", "uses", "constants", "symmetric", *OPTION_FORMS]
+)
 def test_order_of_operands_does_not_swap_weights(form, has_dropout, tmp_path):
     from rookfl.client.keras import create_result
 

@@ -118,6 +118,7 @@ def select_attempt_keys(
 
     A retry omits a holder whose count has changed, if a quorum remains. That holder has lost its
     disk or was the only one to endorse a list, and its key would make the devices decline.
+    A cohort without a device of an earlier attempt gets every key.
     """
     version, stored = job.latest.version, job.base_counts
     counts: list[int | None] = [None] * HOLDER_COUNT
@@ -127,8 +128,10 @@ def select_attempt_keys(
         if counts[key.holder_index] is None:
             counts[key.holder_index] = key.endorsement_count
     unchanged = [key for key in keys if key.endorsement_count == counts[key.holder_index]]
-    has_changed = len(unchanged) < HOLDER_QUORUM
-    selected = tuple(keys if has_changed else unchanged)
+    invited_at = job.invited_rounds[0].invited_at if job.invited_rounds else None
+    is_new_cohort = invited_at is not None and not _count_returned_devices(job, version, invited_at)
+    selected = tuple(keys if is_new_cohort or len(unchanged) < HOLDER_QUORUM else unchanged)
+    has_changed = len(selected) > len(unchanged)
     listed_count = max(listed_device_counts[key.holder_index] for key in selected)
     fields = tuple(counts), has_changed, _is_base_inherited(job), listed_count or UNSET
     return selected, BaseCounts(version, *fields)
@@ -199,11 +202,17 @@ def _count_excluded_devices(job: Job, active: Round, counts: BaseCounts) -> int:
         return counts.listed_device_count or 0
     if active.invited_at is None:
         return active.invited_count
+    returned_count = _count_returned_devices(job, active.base_version, active.invited_at)
+    return (counts.listed_device_count or 0) + returned_count
+
+
+def _count_returned_devices(job: Job, base_version: int, invited_at: float) -> int:
+    """Return an upper bound on a cohort's devices from earlier attempts on `base_version`."""
     # A cohort has no device of a round that was live at its invitation.
-    return (counts.listed_device_count or 0) + sum(
+    return sum(
         item.invited_count
         for item in job.ended_rounds
-        if item.base_version == active.base_version and item.phase_started_at <= active.invited_at
+        if item.base_version == base_version and item.phase_started_at <= invited_at
     )
 
 
