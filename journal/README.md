@@ -496,8 +496,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-bidirectional-names-change](bugs/keras-bidirectional-names-change.md): A Keras model with `Bidirectional` loaded only into its first instance
 - [keras-drops-raw-torch-tensors](bugs/keras-drops-raw-torch-tensors.md): The Keras adapter omitted PyTorch tensors that have no Keras variable
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
+- [keras-file-of-same-network-is-refused](bugs/keras-file-of-same-network-is-refused.md): An app that read its unchanged network from a `.keras` file was refused
 - [keras-omits-untracked-state](bugs/keras-omits-untracked-state.md): The Keras adapter omitted unbuilt layers and PyTorch modules in lists
 - [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
+- [keras-operands-swap-wrapped-layers](bugs/keras-operands-swap-wrapped-layers.md): `b * a` instead of `a * b` still swapped two Keras branches that differ in an option
 - [keras-scoring-is-refused](bugs/keras-scoring-is-refused.md): `evaluate --score`, sweeps and `simulate_job` refused a Keras model with two unnamed equal layers
 - [key-holders-are-not-scraped](bugs/key-holders-are-not-scraped.md): The Prometheus configuration omitted the key holders
 - [kotlin-declines-negative-zero](bugs/kotlin-declines-negative-zero.md): A restarted Kotlin device declined a secure round whose `[training]` has `-0.0`
@@ -604,6 +606,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [privacy-plan-prints-refused-job](bugs/privacy-plan-prints-refused-job.md): `privacy plan` printed a job file that `job create` refused
 - [private-evaluation-counts-nan-as-midrange](bugs/private-evaluation-counts-nan-as-midrange.md): A private evaluation counted devices without a value as the middle of the range
 - [private-evaluation-miscounts-invalid-values](bugs/private-evaluation-miscounts-invalid-values.md): A private evaluation was biased if slow devices lacked a metric
+- [private-gate-names-cohort-that-splits-pool](bugs/private-gate-names-cohort-that-splits-pool.md): A private gate named a `cohort_size`, and refused the same model at that size
 - [private-gate-names-insufficient-values](bugs/private-gate-names-insufficient-values.md): A private gate's refusal named a cohort and a tolerance that did not suffice
 - [private-gate-passes-nan-model](bugs/private-gate-passes-nan-model.md): A private gate released a model that gave NaN on 2.5% of the devices
 - [private-guard-confirms-harm](bugs/private-guard-confirms-harm.md): A private guard took an inconclusive check for a confirmation
@@ -679,6 +682,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
 - [resume-after-restore-accepts-regression](bugs/resume-after-restore-accepts-regression.md): The `job resume` after a restore accepted a regression
+- [resumed-simulation-swaps-keras-layers](bugs/resumed-simulation-swaps-keras-layers.md): A simulation from an earlier one's model swapped two Keras layers
 - [resumed-sweep-mixes-old-results](bugs/resumed-sweep-mixes-old-results.md): A resumed sweep ranked results of old code
 - [retention-deletes-version-0](bugs/retention-deletes-version-0.md): `versions_per_doubling = 0` deleted version 0
 - [retire-ca-ignores-intermediate-ca](bugs/retire-ca-ignores-intermediate-ca.md): `retire-ca` retired the root of a key holder's intermediate CA
