@@ -85,7 +85,7 @@ A version whose store takes 6 s is published with every update although an owner
 
 ## The price
 
-- **A receipt at the close comes 0.6 to 1.3 s later,** from the manifest. Those replies now fall into the next opening.
+- **A receipt at the close came 0.6 to 1.3 s later,** from the manifest, and those replies fall into the next opening. That broke the protocol's bound, so [older updates are now committed before the close](bugs/delayed-replica-delays-receipts.md).
 - **A leader that is lost with a region can cost a reopening for about 0.6 s longer, if publications are slow.** `python -m experiments.replica_delay` kills an aggregator at nine times after a close, on the virtual clock, before the last two changes.
   These are the seconds from the close to the publication, with the leader lost too. With a surviving leader they differed by at most 0.5 s, and never rose.
 

@@ -23,7 +23,12 @@ from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierCause, OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
 from rookfl.core.rounds.blocking import get_retry_seconds
-from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay, get_replica_delay
+from rookfl.core.rounds.commit_schedule import (
+    MAX_UNREPLICATED_SECONDS,
+    CommitState,
+    get_commit_delay,
+    get_replica_delay,
+)
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.node.peers.tasks import ClosedShard, PutCheckpoint
@@ -78,7 +83,8 @@ class Shard:
         self._caches = caches
         self._checkpoints = checkpoints
         self._loop = asyncio.get_running_loop()
-        self._uncommitted: set[str] = set()
+        # By pseudonym: the local time of the report.
+        self._uncommitted: dict[str, float] = {}
         self._batch_started_at = math.inf
         self._registration_failed_at = math.inf
         self._disconnected_at = -math.inf
@@ -263,7 +269,7 @@ class Shard:
 
     def _mark_uncommitted(self, pseudonym: str) -> None:
         self._batch_started_at = min(self._batch_started_at, self._loop.time())
-        self._uncommitted.add(pseudonym)
+        self._uncommitted.setdefault(pseudonym, self._loop.time())
         self._work_added.set()
 
     async def _load_state(self) -> None:
@@ -336,6 +342,7 @@ class Shard:
             planned_close_at=self._planned_close_at,
             has_committed_quorum=committed_count >= self.context.config.quorum,
             required_update_count=self._required_update_count,
+            delays_last_replica=self._delays_last_replica(),
         )
         return get_commit_delay(state, self._loop.time())
 
@@ -349,7 +356,7 @@ class Shard:
 
         if not await self._commit_head(head):
             return
-        self._uncommitted -= batch
+        self._uncommitted = {k: time for k, time in self._uncommitted.items() if k not in batch}
         self._replications.pop(head.digest, None)
         timer.end_step("commit")
         if batch:
@@ -452,6 +459,11 @@ class Shard:
             self._replications[head.digest] = start_task(replicate_in_turn())
         return self._replications[head.digest]
 
+    def _delays_last_replica(self) -> bool:
+        """A secure or private round is summed only after its seal, which needs the replicas."""
+        is_plain = not (self.context.plan.secure or self.context.config.privacy)
+        return is_plain and 8 * self._value_count > _MIN_DEFERRED_SIZE
+
     async def _defer_last_replica(self, digest: str) -> None:
         """The end of the round cancels this wait, and with it the replication."""
         view, started_at = self._view, self._loop.time()
@@ -461,9 +473,11 @@ class Shard:
         is_summed = self._described_digest == digest and await self._checkpoints.wait_for_slices(
             digest, self._value_count, _SLICE_TIMEOUT_SECONDS
         )
-        # The key holders unmask only a sealed round.
-        if is_summed and self._uncommitted and not self.context.plan.secure:
-            end_time = started_at + get_replica_delay(job, view.timeout_seconds)
+        if is_summed and self._uncommitted and self._delays_last_replica():
+            end_time = min(
+                started_at + get_replica_delay(job, view.timeout_seconds),
+                min(self._uncommitted.values()) + MAX_UNREPLICATED_SECONDS,
+            )
             while self._loop.time() < end_time and not self._lacks_replica():
                 await wait_for_event(view.events.changed, end_time - self._loop.time())
 

@@ -1,5 +1,7 @@
 """When the owner of a shard commits its next checkpoint."""
 
+import math
+
 from msgspec import Struct
 
 from rookfl.core.records.rounds import Phase
@@ -35,6 +37,10 @@ _MAX_SPACING_SECONDS = 0.25
 _MAX_REPLICA_DELAY_SECONDS = 2.0
 # A publication is expected within that delay if the previous one took at most this part of it.
 _TIMELY_PUBLICATION_FRACTION = 0.8
+# That delay ends at this age of the oldest uncommitted report, whose receipt is due within 6 s.
+MAX_UNREPLICATED_SECONDS = 4.0
+# A batch that would reach that age is committed this long before the end of the budget instead.
+_RECEIPT_LEAD_SECONDS = 1.5
 
 
 class CommitState(Struct, frozen=True, kw_only=True):
@@ -63,6 +69,8 @@ class CommitState(Struct, frozen=True, kw_only=True):
     has_committed_quorum: bool = False
     # The shard's part of the quorum in a secure round, which closes only on committed slices.
     required_update_count: float = 0.0
+    # The last checkpoint's replica will wait for `get_replica_delay`.
+    delays_last_replica: bool = False
 
 
 def get_commit_delay(state: CommitState, now: float) -> float | None:
@@ -70,7 +78,7 @@ def get_commit_delay(state: CommitState, now: float) -> float | None:
     if state.is_urgent:
         return 0.0
     if state.uncommitted_report_count >= _BATCH_SIZE_PER_REPLICA * state.replica_count:
-        return _defer_past_close(state, now) - now
+        return min(_defer_past_close(state, now), _get_receipt_commit_time(state)) - now
     if state.uncommitted_report_count == 0:
         # Without a delay, an unreachable replacement would cause checkpoints back to back.
         due_at = state.last_commit_at + _REPLACEMENT_INTERVAL_SECONDS
@@ -87,7 +95,7 @@ def get_commit_delay(state: CommitState, now: float) -> float | None:
         due_at = max(due_at, state.batch_started_at + min(seconds, _MAX_PLANNED_INTERVAL_SECONDS))
         if state.required_update_count and not state.has_committed_quorum:
             due_at = _fit_to_secure_close(state, state.planned_close_at, due_at)
-        due_at = _defer_past_close(state, max(due_at, now))
+        due_at = min(_defer_past_close(state, max(due_at, now)), _get_receipt_commit_time(state))
     # An abort alone does not justify an early checkpoint.
     if state.transfer_count == 0 and state.update_count > state.committed_update_count:
         pause_seconds = min(_PAUSE_FRACTION * interval, _MAX_PAUSE_SECONDS)
@@ -120,6 +128,15 @@ def _defer_past_close(state: CommitState, due_at: float) -> float:
         return due_at
     latest_at = state.batch_started_at + _MAX_DEFERRED_SECONDS
     return max(due_at, min(state.planned_close_at + reserved_seconds, latest_at))
+
+
+def _get_receipt_commit_time(state: CommitState) -> float:
+    """Return when to commit a batch that is too old to wait for the publication, or infinity."""
+    if state.planned_close_at is None or not state.delays_last_replica:
+        return math.inf
+    replica_at = state.planned_close_at + _MAX_REPLICA_DELAY_SECONDS
+    is_too_old = state.batch_started_at + MAX_UNREPLICATED_SECONDS < replica_at
+    return state.planned_close_at - _RECEIPT_LEAD_SECONDS if is_too_old else math.inf
 
 
 def _fit_to_secure_close(state: CommitState, close_at: float, due_at: float) -> float:

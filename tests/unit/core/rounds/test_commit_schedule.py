@@ -89,3 +89,20 @@ def test_plain_round_commits_nothing_around_its_planned_close(changes, due_at):
     state = structs.replace(state, **changes)
     now = state.batch_started_at
     assert now + get_commit_delay(state, now) == pytest.approx(due_at)
+
+
+@pytest.mark.parametrize(
+    ("changes", "due_at"),
+    [
+        ({"batch_started_at": 101}, 103),
+        ({"batch_started_at": 103}, 105.5),
+        ({"batch_started_at": 104.5, "uncommitted_report_count": 256}, 105.5),
+        # The publication is expected before this batch is 4 s old.
+        ({"batch_started_at": 105}, 109.8),
+    ],
+)
+def test_batch_that_cannot_wait_for_the_publication_is_committed_before_the_close(changes, due_at):
+    state = structs.replace(STATE, last_commit_at=100, opened_at=100, planned_close_at=107)
+    state = structs.replace(state, delays_last_replica=True, **changes)
+    now = state.batch_started_at
+    assert now + get_commit_delay(state, now) == pytest.approx(due_at)
