@@ -120,7 +120,9 @@ class CheckpointStore:
         nodes.sort(key=lambda node: not snapshot.heartbeats[node.name].is_ready)
         targets: dict[str, Node] = {}
         for node in nodes:
-            targets.setdefault(node.failure_domain, node)
+            # An unreachable node counts as down. An owner's own failures cannot show that.
+            if node.instance not in snapshot.unreachable_aggregators:
+                targets.setdefault(node.failure_domain, node)
         return [node for domain, node in targets.items() if domain != own_domain]
 
     async def replicate_checkpoint(

@@ -53,7 +53,13 @@ class JobTerms:
 
     def _list_suspect_roles(self) -> list[Role]:
         supervisors = [term.supervisor for term in self._terms.values()]
-        if any(supervisor.is_failing for supervisor in supervisors):
+        snapshot = self._view.snapshot
+        # A shard fails while it waits for a replica on an unreachable aggregator.
+        has_failed_shard = any(
+            snapshot.heartbeats[node.name].job_failures
+            for node in snapshot.live_aggregators.values()
+        )
+        if has_failed_shard or any(supervisor.is_failing for supervisor in supervisors):
             return ["coordinator", "aggregator"]
         # An overload slows steps too, and the aggregators' probes have a short timeout.
         return ["coordinator"] if any(supervisor.is_slow for supervisor in supervisors) else []

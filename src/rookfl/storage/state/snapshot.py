@@ -165,7 +165,7 @@ class Snapshot:
         }
 
     @cached_property
-    def _unreachable_aggregators(self) -> set[str]:
+    def unreachable_aggregators(self) -> set[str]:
         """The instances that no ready coordinator reaches, unless that holds for all of them."""
         nodes = self.get_ready_nodes("coordinator").values()
         lists = [self.heartbeats[node.name].unreachable_instances for node in nodes]
@@ -260,7 +260,7 @@ class Snapshot:
     def get_impairment(self, node: Node) -> str | None:
         if node.instance not in self.live_nodes:
             return None
-        if node.instance in self._unreachable_aggregators:
+        if node.instance in self.unreachable_aggregators:
             return UNREACHABLE
         health, isolation = self.heartbeats[node.name].health, self.heartbeats[node.name].isolation
         if isolation or health is None:
