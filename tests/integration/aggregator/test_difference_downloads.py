@@ -169,12 +169,14 @@ async def test_published_average_is_toggled_and_rolled_back_in_a_running_job(cre
 
     async def publish_version(version, is_next_average):
         cohort = await invite_cohort(job, f"cohort{version}")
+        # Its check-ins have the reports, without which a round that opens late has plain copies.
+        phones, opening = job.devices, asyncio.create_task(open_round(job, cohort))
         await job.operator.update_config(job.job_id, {"download_differences": is_next_average})
         content = encode_values({"w": draw_values(version, STEP)["w"].reshape(128, -1)})
-        for phone in job.devices:
+        for phone in phones:
             await phone.client.upload_update(phone.assignment, content, 1, metrics=chance_metrics)
         await job.wait_for_values(version)
-        await open_round(job, cohort)
+        await opening
         return (await job.operator.get_job(job.job_id)).latest
 
     schedule = [False, True, True, False, True, True]

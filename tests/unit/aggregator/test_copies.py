@@ -8,9 +8,12 @@ from hypothesis.extra.numpy import arrays
 
 from rookfl.aggregator.downloads.difference_encoder import encode_difference, has_same_layout
 from rookfl.copies import InitialModelStep, ModelStep
+from rookfl.core.aggregation.planning import plan_round
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member, ReadyReport
-from rookfl.core.records.budgets import RoundBudget
+from rookfl.core.records.budgets import RoundArrivals, RoundBudget
+from rookfl.core.records.manifest import LearningState
+from rookfl.core.rounds.budget import choose_budget
 from rookfl.core.rounds.downloads import (
     FAR_PREVIEW,
     NEAR_PREVIEW,
@@ -122,6 +125,20 @@ def test_grid_is_coarse_only_while_slow_downloads_limit_the_round():
     assert [choose_spacing(work_level=level) for level in (0.5, 1.0)] == [1.5, 0.0]
     assert choose_spacing(download_differences=False) is None
     assert choose_spacing(download_encoding="int4") is None
+
+
+@pytest.mark.parametrize(
+    "settings", [{"download_differences": False}, {"download_encoding": "int4"}]
+)
+def test_reused_budget_publishes_no_average_once_differences_are_off(settings):
+    config, members = JobConfig(**settings), [Member("und/0", True)] * 50
+    history = [RoundArrivals(1, 0.0, RoundBudget(seconds=7.0, copy_spacing=3.0))]
+    budget = choose_budget(config, members, 0.0, history, 0, 0)
+    assert budget.opens_early
+
+    budget = add_copy_spacing(config, budget, members, 0.0, MODEL_SIZE)
+    plan, _ = plan_round(config, LearningState(1.0), members, budget, "none")
+    assert (budget.copy_spacing, bool(plan.publishes_average)) == (None, False)
 
 
 def test_only_a_slow_device_with_enough_time_catches_up():

@@ -85,7 +85,8 @@ def add_copy_spacing(
     model_size: int,
 ) -> RoundBudget:
     if not has_differences(config):
-        return budget
+        # `budget` may be that of an earlier round, which had other settings.
+        return structs.replace(budget, copy_spacing=None)
     if config.privacy:
         return structs.replace(budget, copy_spacing=0.0)
     spacing = _choose_copy_spacing(budget, members, work_level, model_size)
