@@ -4,9 +4,13 @@ import asyncio
 import contextlib
 import logging
 import os
+import shutil
 import signal
+import subprocess
+import sys
 import threading
 from functools import partial
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -98,3 +102,17 @@ async def test_worker_of_another_installation_gets_no_call(monkeypatch, caplog, 
         await wait_until(lambda: "the worker process has failed" in caplog.text)
         assert await process.call_function(create_call(os.getpid)) == os.getpid()
     assert "rookfl was installed again" in capfd.readouterr().err
+
+
+def test_installation_id_changes_with_any_module(tmp_path):
+    source_directory, directory = Path(worker_main.__file__).parents[2], tmp_path / "rookfl"
+    shutil.copytree(source_directory, directory, ignore=shutil.ignore_patterns("__pycache__"))
+    program = f"from {worker_main.__name__} import INSTALLATION_ID; print(INSTALLATION_ID)"
+
+    def read_installation_id():
+        return subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path)
+
+    initial_id = read_installation_id()
+    assert read_installation_id() == initial_id
+    (directory / "core" / "optimizers" / "adaptive.py").write_text("")
+    assert read_installation_id() != initial_id

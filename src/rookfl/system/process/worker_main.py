@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import signal
 import socket
@@ -18,9 +19,16 @@ import uvloop
 from rookfl.system.process.memory import collect_garbage, release_idle_memory, retain_freed_memory
 from rookfl.system.process.object_channel import ObjectChannel
 
-_STATUS = Path(__file__).stat()
+
+def _compute_installation_id() -> str:
+    """An editable installation's update replaces only some of the package's modules."""
+    statuses = (path.lstat() for path in sorted(Path(__file__).parents[2].rglob("*.py")))
+    text = str([(status.st_ino, status.st_mtime_ns) for status in statuses])
+    return hashlib.sha256(text.encode()).hexdigest()
+
+
 # It differs in a process that starts after the package was installed again.
-INSTALLATION_ID = f"{_STATUS.st_ino}-{_STATUS.st_mtime_ns}"
+INSTALLATION_ID = _compute_installation_id()
 
 _IDLE_SECONDS = 30.0
 
