@@ -69,6 +69,8 @@ class Fleet:
         self.upload_timeout_seconds = 200
         # None is a random aggregator for each check-in.
         self.choose_url = lambda index: None
+        # Like the SDKs after a timeout, devices use this aggregator only when a URL names it.
+        self.failed_name = None
         # As in an app of 0.6.0, whose `renews_lease` must not shorten any wait.
         request = msgspec.convert({"can_prefetch": can_prefetch, "renews_lease": True}, CheckIn)
         self._tasks = [
@@ -170,6 +172,7 @@ class Fleet:
     async def _call(self, url, operation):
         environment = self.environment
         hosts = [host for host in environment.get_hosts("aggregator") if not host.process.is_killed]
+        hosts = [host for host in hosts if host.name != self.failed_name]
         host = environment.hosts[url.split("/")[0]] if url else environment.rng.choice(hosts)
         timeout_seconds = self.upload_timeout_seconds if url else 5
         return await environment.send(

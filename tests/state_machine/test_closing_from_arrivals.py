@@ -58,14 +58,14 @@ def test_waiting_devices_make_up_for_silent_dropouts_before_the_deadline():
 def test_round_waits_for_devices_that_cannot_reach_their_aggregator():
     async def check_fleet(fleet):
         fleet.get_finisher_count = lambda round_id: QUORUM + 1
-        # The shard moves after two waves of redirects, so three timeouts must fit in the deadline.
-        fleet.upload_timeout_seconds = 15
+        fleet.upload_timeout_seconds = 20
         job = await fleet.wait_until(lambda job: job.active_round and job.latest.version == 2)
         await asyncio.sleep(WORK_SECONDS / 2)
         # The quorum must depend on the unreachable aggregator.
         finishers = fleet.assignments[job.active_round.round_id][: QUORUM + 1]
         name = statistics.mode(item.update_url.partition("/")[0] for item in finishers)
         fleet.environment.blocked_links |= {(DEVICE, name), (name, DEVICE)}
+        fleet.failed_name = name
         ended = (await fleet.wait_for_rounds(3))[2]
 
         assert (ended.round_id, ended.phase) == (job.active_round.round_id, Phase.PUBLISHED)

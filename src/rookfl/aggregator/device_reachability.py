@@ -29,6 +29,8 @@ _MIN_ARRIVAL_FRACTION = 0.5
 _MAX_REPORTED_OWNER_COUNT = 8
 # Redirects must span this time, which exceeds a device's longest backoff.
 _EVIDENCE_SECONDS = 5.0
+# So many devices do not leave together. Their absence for that time needs no further redirect.
+_MIN_ABSENT_DEVICE_COUNT = 4
 # Only a new shard shows a recovery. The time without one doubles while the fault lasts.
 _MIN_HOLD_SECONDS, _MAX_HOLD_SECONDS = 60.0, 600.0
 # Per job. They cover several timeouts of a device even if every round has the shortest budget.
@@ -44,6 +46,8 @@ class DeviceReachability:
         # All times are on the cluster clock.
         self._request_time = -math.inf
         self._first_redirect_time = math.inf
+        # When this node saw `_MIN_ABSENT_DEVICE_COUNT` redirects after its last request.
+        self._burst_time = math.inf
         self._hold_end_time = -math.inf
         self._hold_seconds = _MIN_HOLD_SECONDS
         self._requests = _DeviceTimes()
@@ -65,8 +69,16 @@ class DeviceReachability:
         self._record_time(self._requests, pseudonym)
         if len(self._requests) < _MIN_ARRIVAL_FRACTION * self._redirected_count:
             return
-        self._request_time, self._first_redirect_time = self._view.clock.get_time(), math.inf
+        self._request_time = self._view.clock.get_time()
         self._hold_end_time, self._hold_seconds = -math.inf, _MIN_HOLD_SECONDS
+        self._discard_evidence()
+
+    def _discard_evidence(self) -> None:
+        self._first_redirect_time = self._burst_time = math.inf
+
+    def _has_evidence(self, last_redirect_time: float, now: float) -> bool:
+        spans = last_redirect_time - self._first_redirect_time, now - self._burst_time
+        return max(spans) > _EVIDENCE_SECONDS
 
     @contextlib.contextmanager
     def observe_upload(
@@ -148,16 +160,19 @@ class DeviceReachability:
         last_time = max(filter(None, times), default=-math.inf)
         # In an overload, devices time out at every node, so only one at a time is set aside.
         if snapshot.is_overloaded and snapshot.set_aside_instances and not status.is_unreachable:
-            self._first_redirect_time = math.inf
+            self._discard_evidence()
         elif last_time > max(self._request_time, self._hold_end_time):
             self._first_redirect_time = min(self._first_redirect_time, last_time)
-            if last_time > self._first_redirect_time + _EVIDENCE_SECONDS:
-                # Enough of these devices reset `_first_redirect_time`.
-                self._record_sending_devices()
-            if last_time > self._first_redirect_time + _EVIDENCE_SECONDS:
-                logger.warning("devices do not reach this node, and it asks to be set aside")
-                self._hold_end_time, self._first_redirect_time = now + self._hold_seconds, math.inf
-                self._hold_seconds = min(2 * self._hold_seconds, _MAX_HOLD_SECONDS)
+            if sum(counts) >= _MIN_ABSENT_DEVICE_COUNT:
+                self._burst_time = min(self._burst_time, now)
+        if self._has_evidence(last_time, now):
+            # Enough of these devices discard the evidence.
+            self._record_sending_devices()
+        if self._has_evidence(last_time, now):
+            logger.warning("devices do not reach this node, and it asks to be set aside")
+            self._hold_end_time = now + self._hold_seconds
+            self._hold_seconds = min(2 * self._hold_seconds, _MAX_HOLD_SECONDS)
+            self._discard_evidence()
         status.is_unreachable = now < self._hold_end_time
 
 
