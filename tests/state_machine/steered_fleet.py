@@ -84,7 +84,7 @@ class LeavingFleet(SteeredFleet):
     def __init__(self, environment, work_seconds):
         super().__init__(environment, work_seconds, slow_prefetch_seconds=2.0)
         self.assignment_counts = Counter()
-        # By check ID.
+        # By the latest version and the check's ID.
         self.scorer_counts = Counter()
         self.metrics = {"loss": 2.0}
 
@@ -108,7 +108,7 @@ class LeavingFleet(SteeredFleet):
                 await asyncio.sleep(reply.retry.max_seconds)
         self.assignment_counts["scoring" if reply.evaluated_models else "training"] += 1
         if claims := parse_retired_ticket([], reply.ticket).scoring:
-            self.scorer_counts[claims.check_id] += 1
+            self.scorer_counts[reply.model.version, claims.check_id] += 1
         await asyncio.sleep(self.work_seconds)
         service = self.environment.hosts[reply.update_url.split("/")[0]].service
         ticket = await service.updates.check_ticket(JOB_ID, reply.round_id, device_id, reply.ticket)

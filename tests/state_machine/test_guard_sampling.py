@@ -1,7 +1,7 @@
 """What the regression guard's checks take from the selections, on the virtual clock."""
 
 import asyncio
-import itertools
+from collections import Counter
 
 from rookfl.core.config import JobConfig, TargetingConfig
 from rookfl.protocol.device import Assignment, CheckIn
@@ -21,14 +21,11 @@ def test_checks_of_a_rise_do_not_take_a_sample_per_aggregator():
             fleet.tasks[index] = asyncio.create_task(fleet.run_phones(str(index), index / 8))
         await fleet.wait_for_version(4)
         fleet.metrics = {"loss": 4.0}
-        scorer_counts = []
-        for version in range(5, 16):
-            job = await fleet.wait_for_version(version)
-            scorer_counts.append(fleet.scorer_counts.copy())
+        job = await fleet.wait_for_version(15)
         assert job.guard.references["all"].version > 4
-        increases = [after - before for before, after in itertools.pairwise(scorer_counts)]
+        assert max(fleet.scorer_counts.values()) <= 1.5 * COHORT_SIZE
         # One check can end and the next begin between two versions.
-        assert max(count for counts in increases for count in counts.values()) <= 2 * COHORT_SIZE
+        assert max(Counter(version for version, _ in fleet.scorer_counts).values()) <= 2
         assert fleet.scorer_counts.total() <= 8 * COHORT_SIZE
 
     run_scenario(check_cluster)

@@ -17,6 +17,7 @@ from rookfl.core.devices.slots import Pacing
 from rookfl.core.rounds.steering import PeriodController
 from rookfl.protocol.device import Assignment, CheckIn, Invitation, Pending, Rejection
 from rookfl.protocol.errors import ProtocolError
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import ETCD
 from tests.state_machine.invited_fleet import JOB_ID, Fleet
 from tests.state_machine.scenarios import run_scenario
@@ -34,6 +35,9 @@ class HeldFleet(Fleet):
         super().__init__(environment)
         self.reply_counts = Counter()
         self.assignment_delays = []
+        self.report_delay_seconds = 0
+        # The devices whose current or last check-in has a report.
+        self.reporting_ids = set()
         # By device ID.
         self.invited_round_ids, self.hosts, self.error_times = {}, {}, {}
 
@@ -43,6 +47,7 @@ class HeldFleet(Fleet):
         check_in = functools.partial(host.service.check_ins.check_in, JOB_ID, device_id)
         while True:
             await asyncio.sleep(0.05)
+            (self.reporting_ids.add if request.ready else self.reporting_ids.discard)(device_id)
             try:
                 reply = await wait_for_news(check_in, request)
             except ProtocolError:
@@ -51,6 +56,8 @@ class HeldFleet(Fleet):
             self.reply_counts[type(reply)] += 1
             if isinstance(reply, Invitation) and (file := reply.prefetch):
                 self.invited_round_ids[device_id] = reply.round_id
+                if self.report_delay_seconds:
+                    await asyncio.sleep(self.report_delay_seconds)
                 report = ReadyReport(file.size / 20)
                 request = structs.replace(request, ready=report, prefetched_digest=file.digest)
             elif isinstance(reply, Assignment):
@@ -113,23 +120,33 @@ def test_disconnected_aggregator_ends_its_holds():
     run_fleet(check_fleet)
 
 
-def test_remaining_members_of_departed_cohorts_form_the_next_cohort(monkeypatch):
+@pytest.mark.parametrize(
+    "has_reported",
+    [True, pytest.param(False, marks=mark_known_bug("silent-dropouts-cost-a-deadline"))],
+)
+def test_remaining_members_of_departed_cohorts_form_the_next_cohort(monkeypatch, has_reported):
+    """A member that leaves before its first report looks like one with a slow prefetch."""
+
     async def check_fleet(fleet):
+        fleet.report_delay_seconds = 0 if has_reported else 2
         job = await fleet.wait_for_invitations(2)
         # No device has a further slot.
         monkeypatch.setattr(PeriodController, "update_pacing", lambda *_: Pacing(1e6))
         await fleet.wait_until(lambda job: job.pacing.period_seconds == 1e6)
-        await fleet.wait_for_invitations(2)
-        # A member that leaves during its prefetch counts as present until that is overdue.
-        await asyncio.sleep(1)
-        job = fleet.job
+        job = await fleet.wait_for_invitations(2)
+        if has_reported:
+            member_ids = {key for item in job.invited_rounds for key in fleet.list_members(item)}
+            await fleet.wait_until(lambda _: member_ids <= fleet.reporting_ids)
         count = CONFIG.quorum - 1
         kept_ids = {key for item in job.invited_rounds for key in fleet.list_members(item)[:count]}
         active_ids = set(fleet.list_members(job.active_round))
         for device_id in fleet.tasks.keys() - kept_ids - active_ids:
             fleet.tasks[device_id].cancel()
-        async with asyncio.timeout(90):
-            later = await fleet.wait_for_version(job.latest.version + 2)
+        publication = asyncio.create_task(fleet.wait_for_version(job.latest.version + 2))
+        await asyncio.wait([publication], timeout=90)
+        with expect_bug():
+            assert publication.done()
+        later = publication.result()
         assert later.latest.round_id > job.last_invited_round_id
         assert later.ended_rounds[-1].update_count == min(len(kept_ids), COHORT_SIZE)
 
