@@ -370,6 +370,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [decay-fit-error-is-amplified](bugs/decay-fit-error-is-amplified.md): The error of the weight decay's fit was amplified in unused rows
 - [decay-of-narrow-tables](bugs/decay-of-narrow-tables.md): The default optimizer amplified the devices' weight decay where it could not recognize it
 - [delayed-etcd-leader-abandons-round](bugs/delayed-etcd-leader-abandons-round.md): A delay on the link of etcd's leader stopped the cluster and abandoned the open round
+- [delayed-replica-delays-receipts](bugs/delayed-replica-delays-receipts.md): A large model's receipts took longer than the protocol states
 - [delayed-upload-counts-after-refusal](bugs/delayed-upload-counts-after-refusal.md): A delayed upload counted after a 409 or 422 for another request with its update ID
 - [deleted-jobs-accumulate-command-keys](bugs/deleted-jobs-accumulate-command-keys.md): The idempotency keys of deleted jobs accumulated without a limit
 - [deletion-drops-webhook-events](bugs/deletion-drops-webhook-events.md): `job delete` discarded undelivered webhook events
@@ -692,6 +693,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [retried-check-in-skips-census-confirmation](bugs/retried-check-in-skips-census-confirmation.md): A retried check-in is answered before its census entry has a copy
 - [retry-accepts-regression](bugs/retry-accepts-regression.md): A retry of a blocked job accepts a regression
 - [returning-node-ends-round-early](bugs/returning-node-ends-round-early.md): A node that had missed an outage advanced the cluster clock, which ended the open round
+- [reused-budget-keeps-copy-spacing](bugs/reused-budget-keeps-copy-spacing.md): A version was published as an average although differences were turned off
 - [reused-metrics-dictionary](bugs/reused-metrics-dictionary.md): A reused metrics dictionary let a gate release a worse model
 - [reverted-disk-keeps-its-vote](bugs/reverted-disk-keeps-its-vote.md): A disk that reverted under a running coordinator kept its vote
 - [reverted-volume-stops-cluster](bugs/reverted-volume-stops-cluster.md): A reverted volume lost versions, and the third coordinator's return then stopped the cluster
@@ -814,7 +816,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [unmeasured-version-is-named-last-good](bugs/unmeasured-version-is-named-last-good.md): A version that the harmed locale never measured is named as the last good one
 - [unreachable-aggregator-abandons-round](bugs/unreachable-aggregator-abandons-round.md): A round was abandoned after 6 s if devices could not reach one aggregator
 - [unreachable-aggregator-is-never-detected](bugs/unreachable-aggregator-is-never-detected.md): An aggregator that devices could not reach was never set aside, and no round published
+- [unreachable-aggregator-needs-two-redirects](bugs/unreachable-aggregator-needs-two-redirects.md): An aggregator that devices could not reach cost each of them three timeouts
 - [unreachable-initial-model-hides-flags](bugs/unreachable-initial-model-hides-flags.md): An unreachable version 0 hid the flags of its job
+- [unreachable-replica-stalls-job](bugs/unreachable-replica-stalls-job.md): One aggregator that no peer reached stopped a job that needed a replica in its domain
 - [unreadable-guard-reference-stops-checks](bugs/unreadable-guard-reference-stops-checks.md): One unreadable reference model stopped every check of the guard
 - [unreadable-job-erases-round-keys](bugs/unreadable-job-erases-round-keys.md): A coordinator that could not decode a secure job erased the open round's keys
 - [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
@@ -862,6 +866,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [withdrawal-serves-same-bytes-with-controls](bugs/withdrawal-serves-same-bytes-with-controls.md): A withdrawal serves the withdrawn bytes if one copy has control variates
 - [withdrawal-serves-unscored-release](bugs/withdrawal-serves-unscored-release.md): A withdrawal served a gated model to devices that its gate omitted
 - [worker-derives-other-manifest](bugs/worker-derives-other-manifest.md): A step in the worker process had another manifest digest
+- [worker-runs-updated-modules](bugs/worker-runs-updated-modules.md): A restarted worker could run newer modules than its coordinator
 - [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
 - [wrong-wall-clock-drops-webhook-events](bugs/wrong-wall-clock-drops-webhook-events.md): A wrong wall clock dropped webhook events without an attempt
 - [young-model-accepts-weights](bugs/young-model-accepts-weights.md): A young model accepted the uploaded weights of a new app version

@@ -26,9 +26,10 @@ No tester has run the fixes of those 39 bugs. The nginx configuration and the ke
 - The state machine of backups runs 2 seeds of 25 random steps.
 - Only 4 of the 130 generated cases ran on the new clipping and first steps, and the 8 MB LSTM did not.
 - Three tests that a tester had judged weaker are strict again, except that today's first step has looser bounds than the deleted rule had. The timing bounds of the closing tests are wider since rounds [fail only at their deadline](closing-from-arrivals.md).
-- A reviewer (a model) read the 30 test files that the speed work changed, and judged three still weaker:
-  `test_closing_from_arrivals.py` gives devices a timeout of 15 s, since three of 20 s can miss the deadline; `test_held_check_ins.py` lets members report before they leave;
-  and `test_guard_sampling.py` bounds the scorers per check, where two checks can share an interval. The [LiteRT and Keras examples](bugs/random-model-without-correct-guess-starts-slowly.md) train longer.
+- A reviewer (a model) read the 30 test files that the speed work changed, and judged three weaker. They were tightened again.
+  `test_closing_from_arrivals.py` has its timeout of 20 s, which needed [a fix](bugs/unreachable-aggregator-needs-two-redirects.md). `test_held_check_ins.py` runs both sides of the race that it had slept past, and one is [an expected failure](bugs/silent-dropouts-cost-a-deadline.md).
+  `test_guard_sampling.py` allows 1.5 cohorts of scorers per check and version, and two checks per version. Its first bound of 2 cohorts per version was never the product's: it failed at deead80c on 1 of 16 scenario seeds.
+  The [LiteRT and Keras examples](bugs/random-model-without-correct-guess-starts-slowly.md) train longer.
 - The tester of the speed changes injected about 50 faults on slow cores, with models of 1 MB and three coordinators. That is weak evidence against narrow races.
 - The scenarios of `tests/state_machine` draw from one generator, so an unrelated change reshuffles them. `test_isolation.py` and `test_early_derivation.py` have each failed on some other seed.
 
@@ -43,7 +44,7 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 | Rounds | A secure round reopens only for its quorum. |
 | Tensors | Constant buffers drift in a secure job. The roles of `get_extra_state` values and of quantized Keras weights are unchecked. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. |
-| Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. A version once had a `copy_lookahead` although its round should have had no differences. With more than four derivations, a step holds its slot while it fetches its parent. |
+| Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. With more than four derivations, a step holds its slot while it fetches its parent. |
 | Exit marker | An empty marker counts as locked. An etcd that is killed again and again for its memory keeps its priority, so another member may wait for it. |
 | Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |
 
@@ -64,3 +65,6 @@ These leads were examined later.
 | One device with 10,000 examples dominates its group's mean | True of the charts, but by reading it decides no verdict. Gates and checks count each device once, a mean only starts a check, and the periodic check runs without it. |
 | The entry job's gate has no evaluators if routes cover the fleet | By reading, its evaluation waits for a quorum, so it gives no verdict. No device would get that release. |
 | The guard pauses a job that starts from zeros and has a class of 2% | The pause follows the documented rule. In a simulation with 100 invited, zeros predict the majority and score 0.99. Versions 1 to 3 score 0.61 to 0.69, which is over 1.5 times worse on 84% to 38% of the devices, while every device's loss stays within that factor. Version 7 has 0.99 again. 0.6.0 has the same figures. Exempting version 0 would hide a divergence in the first round, and letting one metric excuse another would hide real harm. |
+| A version had a `copy_lookahead` without differences | [Reproduced and fixed](bugs/reused-budget-keeps-copy-spacing.md). |
+| A worker runs newer modules than its coordinator | [Reproduced and fixed](bugs/worker-runs-updated-modules.md). |
+| An aggregator keeps one set of bases per invited round until a publication | Refuted by reading: every change of the job's record drops the sets of rounds that are no longer live. |

@@ -15,3 +15,4 @@ A rule that abandons the first run's round abandons the second's, which is the b
 | Open the next cohort on the same version, and publish whichever has its quorum first | A job has one set of shard heads, one plan and one fence. The other round's receipts would have to stay valid or be withdrawn. |
 
 **Test.** `test_waiting_devices_make_up_for_silent_dropouts_before_the_deadline` in `tests/state_machine/test_closing_from_arrivals.py` is the expected failure.
+`test_remaining_members_of_departed_cohorts_form_the_next_cohort` in `test_held_check_ins.py` has another: if over three quarters of a cohort leave before their first report, they look like slow prefetches, and their round opens.
