@@ -56,16 +56,17 @@ def set_download_url(cluster, url, **settings):
 
 
 @contextlib.contextmanager
-def run_cdn(cluster, worker_count=1, store_url=None, store_address_count=1):
+def run_cdn(cluster, worker_count=1, store_url=None, store_address_count=1, resolver=None):
     """Enter this before `cluster` starts. The CDN uses TLS if its origin, one aggregator, does.
 
-    `store_url` becomes the `[artifact_store]`, at the endpoint in the environment.
+    `store_url` becomes the `[artifact_store]`, at the endpoint in the environment. An endpoint
+    with a host name needs `resolver`, the address of a DNS server.
     """
     directory, name = cluster.directory / "cdn", cluster.aggregator_names[-1]
     config = cluster.read_node_config(name)
     origin, host = urlsplit(config.listener.url), config.listener.host
-    with socket.create_server((host, 0)) as probe:
-        port = probe.getsockname()[1]
+    with socket.create_server((host, 0)) as probe, socket.create_server((host, 0)) as store_probe:
+        port, store_port = probe.getsockname()[1], store_probe.getsockname()[1]
     replacements = {
         "/var/cache/nginx/rookfl-cdn": "cache",
         "aggregator.example:8000": origin.netloc,
@@ -93,6 +94,9 @@ def run_cdn(cluster, worker_count=1, store_url=None, store_address_count=1):
         store_replacements = {
             "https://bucket.s3.example/prefix": bucket_url,
             " proxy_ssl_trusted_certificate": " #",
+            "127.0.0.1:8181": f"{host}:{store_port}",
+            "!= 8181": f"!= {store_port}",
+            "resolver dns.example": f"resolver {resolver}" if resolver else "#",
         }
         copy_shipped_file("nginx/store.conf", directory, store_replacements)
     copy_shipped_file("nginx/cdn.conf", directory, replacements)
