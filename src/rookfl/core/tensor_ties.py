@@ -52,19 +52,23 @@ def encode_aliases(owners: dict[str, str]) -> Metadata:
     return {_ALIASES_KEY: json.dumps(owners, sort_keys=True)} if owners else {}
 
 
-def list_untied_aliases(config: JobConfig, metadata: Metadata, roles: Roles) -> list[str]:
-    """Return the recorded views that a private job's noise would separate from their owners."""
-    if not config.privacy:
-        return []
+def decode_aliases(metadata: Metadata) -> dict[str, str]:
+    """Return the argument of `encode_aliases`. Raises `InvalidModelError`."""
     try:
-        owners = msgspec.json.decode(metadata.get(_ALIASES_KEY, "{}"), type=dict[str, str])
+        return msgspec.json.decode(metadata.get(_ALIASES_KEY, "{}"), type=dict[str, str])
     except msgspec.DecodeError as error:
         raise InvalidModelError(
             f"the model's metadata {_ALIASES_KEY} is invalid: {error}"
         ) from None
+
+
+def list_untied_aliases(config: JobConfig, metadata: Metadata, roles: Roles) -> list[str]:
+    """Return the recorded views that a private job's noise would separate from their owners."""
+    if not config.privacy:
+        return []
     return [
         name
-        for name, owner in owners.items()
+        for name, owner in decode_aliases(metadata).items()
         if roles.get(name) == roles.get(owner) == "trained"
         and not any(name in group and owner in group for group in config.tied_tensors)
     ]
