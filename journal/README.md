@@ -307,6 +307,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [blocked-job-prevents-complete-withdrawal](bugs/blocked-job-prevents-complete-withdrawal.md): An unrelated blocked job prevented the withdrawal of a complete release
 - [blocked-job-prevents-withdrawal](bugs/blocked-job-prevents-withdrawal.md): An unrelated blocked job prevented the withdrawal of a staged release
 - [bucket-backup-misses-damage](bugs/bucket-backup-misses-damage.md): A periodic backup to a bucket did not notice a damaged model
+- [bucket-failures-reach-devices](bugs/bucket-failures-reach-devices.md): Some failures of the bucket did not lead to the aggregators
 - [budget-assumes-that-exact-tensors-are-sampled](bugs/budget-assumes-that-exact-tensors-are-sampled.md): The time budget assumed that float32 tensors are sampled too
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
 - [busy-leader-is-deposed](bugs/busy-leader-is-deposed.md): A busy leader was deposed, and then each successor
@@ -331,6 +332,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [clock-correction-stops-device](bugs/clock-correction-stops-device.md): A clock correction during a call stopped a device for that long
 - [close-without-weight-quorum-cannot-reopen](bugs/close-without-weight-quorum-cannot-reopen.md): A round that closed without its weight quorum could not reopen
 - [coarse-copies-break-projected-weights](bugs/coarse-copies-break-projected-weights.md): Coarse copies harmed models whose devices prune or normalize their weights
+- [cold-cdn-ignores-ranges](bugs/cold-cdn-ignores-ranges.md): On a cold cache, the shipped CDN answered range requests with the whole file
 - [cold-kernels-exceed-readiness-timeout](bugs/cold-kernels-exceed-readiness-timeout.md): A test's cluster is not ready in time in a new checkout
 - [commands-between-cyclic-restores](bugs/commands-between-cyclic-restores.md): Commands between the restores of jobs that release each other left a release without its model
 - [compiling-coordinator-leads](bugs/compiling-coordinator-leads.md): A coordinator that still had to compile could take the leadership
@@ -612,6 +614,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [private-gate-passes-nan-model](bugs/private-gate-passes-nan-model.md): A private gate released a model that gave NaN on 2.5% of the devices
 - [private-guard-confirms-harm](bugs/private-guard-confirms-harm.md): A private guard took an inconclusive check for a confirmation
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
+- [private-job-refuses-its-own-file](bugs/private-job-refuses-its-own-file.md): A private job could not evaluate the file that it was created from
 - [private-job-stops-learning-after-rollback](bugs/private-job-stops-learning-after-rollback.md): A private job from a random model nearly stopped learning after a rollback or a repeated base
 - [private-secure-slices-shorten-mean](bugs/private-secure-slices-shorten-mean.md): A private secure job published a fraction of the mean delta
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
