@@ -11,6 +11,7 @@ from types import EllipsisType
 from typing import Any
 
 import keras
+import numpy as np
 
 _COMMUTATIVE_CLASSES = ("Add", "Average", "Dot", "Maximum", "Minimum", "Multiply")
 # `get_config` has other keys in each release of Keras.
@@ -76,19 +77,23 @@ def _iterate_options(node: Any) -> Iterator[tuple[tuple[int, str], str]]:
     """Yield the constants of a call, and those in the configs of its layer and its sublayers."""
     operation = node.operation
     layers = operation._flatten_layers() if isinstance(operation, keras.Layer) else [operation]
-    configs = [node.arguments.kwargs]
-    for layer in layers:
-        if not isinstance(layer, _OMITTED_CLASSES):
-            configs.append({"class_name": type(layer).__name__})
-            # Keras cannot create the config of a custom layer with arbitrary arguments.
-            with suppress(NotImplementedError):
-                configs[-1] |= layer.get_config()
-    for index, config in enumerate(configs):
-        for key, value in config.items():
-            # A function's config is its name. That of a lambda differs by Python version.
-            constant = value.get("config") if isinstance(value, dict) else value
-            if key not in _IGNORED_KEYS and (text := _format_constant(constant)):
-                yield (index, key), text
+    layers = [layer for layer in layers if not isinstance(layer, _OMITTED_CLASSES)]
+    # Every node has these two, since an absent sublayer or argument is a difference too.
+    yield (-1, "classes"), repr([type(layer).__name__ for layer in layers])
+    arguments = {key: value for key, value in node.arguments.kwargs.items() if value is not None}
+    yield (-1, "arguments"), repr(sorted(_iterate_constants(arguments)))
+    for index, layer in enumerate(layers):
+        # Keras cannot create the config of a custom layer with arbitrary arguments.
+        with suppress(NotImplementedError):
+            yield from (((index, key), x) for key, x in _iterate_constants(layer.get_config()))
+
+
+def _iterate_constants(config: dict[str, Any]) -> Iterator[tuple[str, str]]:
+    for key, value in config.items():
+        # A function's config is its name. That of a lambda differs by Python version.
+        constant = value.get("config") if isinstance(value, dict) else value
+        if key not in _IGNORED_KEYS and (text := _format_constant(constant)):
+            yield key, text
 
 
 def _list_depth_first(graph: keras.Function, nodes: list[Any]) -> list[Any]:
@@ -145,12 +150,18 @@ def _describe_node(node: Any) -> str:
 
 
 def _format_constant(value: object) -> str:
-    """Return an empty string for a tensor or another object. A .keras file has tuples as lists."""
+    """Return an empty string for a tensor or another object. A .keras file changes the types."""
     if isinstance(value, list | tuple):
         texts = list(map(_format_constant, value))
         return f"[{', '.join(texts)}]" if all(texts) else ""
-    is_constant = isinstance(value, str | int | float | slice | EllipsisType | None)
-    return repr(value) if is_constant else ""
+    if isinstance(value, slice):
+        return f"slice{_format_constant((value.start, value.stop, value.step))}"
+    if isinstance(value, np.generic | np.ndarray):
+        return _format_constant(value.tolist())
+    if isinstance(value, int | float):
+        # A float32 has only these digits.
+        return f"{value:.6g}" if isinstance(value, float) else str(int(value))
+    return repr(value) if isinstance(value, str | EllipsisType | None) else ""
 
 
 def _has_weights(operation: keras.Operation) -> bool:

@@ -22,7 +22,7 @@ os.environ["KERAS_BACKEND"] = "torch"
 
 INPUTS = list(np.random.default_rng(0).normal(size=(2, 5, 32)).astype(np.float32))
 ACTIVATIONS = "sigmoid", "tanh"
-OPTION_FORMS = ["wrapped", "towers", "padding", "later_option"]
+OPTION_FORMS = ["wrapped", "towers", "padding", "lengths", "argument", "numpy", "later_option"]
 APP = """
 import sys, keras, numpy, torch
 from safetensors.numpy import load_file
@@ -78,6 +78,14 @@ def create_network(form, is_swapped=False, has_dropout=False):
             keras.ops.sum(layers.Conv1D(1, 3, padding=x)(user[..., None]), axis=(2,))
             for x in ("causal", "same")
         ],
+        "lengths": lambda: [
+            keras.Sequential([layers.Dense(32), *[layers.ReLU()] * n])(user) for n in (0, 1)
+        ],
+        "argument": lambda: [
+            layers.MultiHeadAttention(1, 4)(*[user[..., None]] * 2, **options)[..., 0]
+            for options in ({}, {"use_causal_mask": True})
+        ],
+        "numpy": lambda: [first(user / np.sqrt(8)), second(user / np.float32(0.1))],
         "later_option": lambda: [layers.LeakyReLU(x)(layers.Dense(32)(user)) for x in (0.1, 0.9)],
     }[form]()
     if has_dropout:

@@ -7,7 +7,7 @@ from msgspec import UNSET, structs
 
 from rookfl.coordinator.evaluations.models import read_usable_version
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.core.quality.gate import list_gate_failures
+from rookfl.core.quality.gate import find_passing_share, list_gate_failures
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import (
     Gate,
@@ -210,6 +210,7 @@ def _check_evaluation(
     comparison: _Comparison,
     recipients_digest: str,
 ) -> None:
+    share = None
     if not _has_compared(job, evaluation, comparison):
         version, job_id = get_gate_baseline(job.job_id, comparison.baseline)
         failures = [f"it did not compare {comparison.candidate_name} with {job_id}:{version}"]
@@ -224,8 +225,11 @@ def _check_evaluation(
         ]
     else:
         failures = list_gate_failures(gate, evaluation, job.config)
+        share = find_passing_share(gate, evaluation, job.config)
     if failures:
         causes = "; ".join(failures[:_MAX_LISTED_FAILURE_COUNT])
+        if share is not None:
+            causes += f" (min_locale_share {share:g} passes, and leaves those groups untested)"
         subject = f" of {evaluation.candidate}" if evaluation.candidate.is_quantized else ""
         raise RefusalError(
             ErrorCode.GATE_FAILED, f"evaluation {evaluation.evaluation_id}{subject}: {causes}"

@@ -1,10 +1,11 @@
 """Decides from a comparison whether a version may replace the release (journal/gate-groups.md)."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from statistics import NormalDist
 
-from msgspec import UNSET
+from msgspec import UNSET, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.records.evaluation import POOLED_STRATUM
@@ -51,6 +52,28 @@ _MIN_RELATIVE_INVITATION_RATE = 0.5
 _MAX_INVALID_SHARE = 0.75
 # A search over every tolerance would reveal a hidden mean, so its group is tested with only these.
 _HIDDEN_GROUP_TOLERANCES = (0.0, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0)
+
+
+class _ScoreFailure(str):
+    """A failure that follows from the devices' scores, and not from a lack of them."""
+
+
+def find_passing_share(gate: Gate, evaluation: FleetEvaluation, config: JobConfig) -> float | None:
+    """Return a `min_locale_share` that passes, if the gate fails only for groups without scores.
+
+    It exceeds such a group's share by the margin of `_compute_min_size`.
+    """
+
+    def is_passing(share: float) -> bool:
+        changed_gate = structs.replace(gate, min_locale_share=share)
+        return not list_gate_failures(changed_gate, evaluation, config)
+
+    failures = list_gate_failures(gate, evaluation, config)
+    if not failures or any(isinstance(failure, _ScoreFailure) for failure in failures):
+        return None
+    shares = [n / 100 for n in range(math.ceil(100 * gate.min_locale_share), 101)]
+    index = bisect_left(shares, True, key=is_passing)
+    return shares[index] if index < len(shares) else None
 
 
 def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfig) -> list[str]:
@@ -104,7 +127,7 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
         # If the means pass, the failure counts name a lower tolerance than an equal model needs.
         noise_causes = _check_resolution(gate, scores, min_size) if causes and is_noised else ()
         causes[:0] = *noise_causes, *_check_failure_counts(gate, scores, min_size)
-        failures += [f"{name} {cause}" for cause in causes]
+        failures += [_ScoreFailure(f"{name} {cause}") for cause in causes]
     shares = {group.name: group.fleet_share for group in evaluation.underrepresented_groups or ()}
     # Each other cause is more specific than that a group lacks a test.
     return failures or [

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import Candidate
-from rookfl.core.quality.gate import list_gate_failures
+from rookfl.core.quality.gate import find_passing_share, list_gate_failures
 from rookfl.core.quality.groups import create_dimensions
 from rookfl.core.quality.representation import Participation
 from rookfl.core.quality.scores import encode_scores, summarize_scores
@@ -50,6 +50,20 @@ def compare_with_hidden_version(loss):
 def test_hidden_group_is_tested_on_its_own_devices():
     assert "loss with app_version=1" in get_failures(compare_with_hidden_version(5.0))
     assert get_failures(compare_with_hidden_version(1.9)) == ""
+
+
+@pytest.mark.parametrize(("loss", "expected_share"), [(1.0, 0.15), (2.0, 0.15), (3.0, None)])
+def test_named_share_omits_a_group_without_scores_but_no_harmed_one(loss, expected_share):
+    declined = [(Candidate("de/0", app_version="2"), [{}, {}])] * 20
+    devices = create_devices(165) + create_devices(15, "hi", losses=(loss, 2.0)) + declined
+    evaluation = compare_models(devices)
+    assert "only 0 of 20" in get_failures(evaluation, min_locale_share=0.11)
+
+    assert find_passing_share(Gate(), evaluation, CONFIG) == expected_share
+
+    assert get_failures(evaluation, min_locale_share=0.14)
+    assert get_failures(evaluation, min_locale_share=0.15) == ""
+    assert find_passing_share(Gate(min_locale_share=0.15), evaluation, CONFIG) is None
 
 
 def test_pooled_locale_is_tested_apart_from_its_pool():
