@@ -39,7 +39,7 @@ from rookfl.tensors.sampling import allocate_sample_sizes, decode_sample, encode
 _MIN_QUANTIZED_SIZE = 1024
 _FINGERPRINT_STRIDE = 251
 # The nodes of an earlier format must derive equal copies, and omit `LAYER_NAMES_KEY`.
-_MIN_LAYER_NAMES_FORMAT = 7
+MIN_LAYER_NAMES_FORMAT = 7
 
 
 class Quantization(Struct, frozen=True, omit_defaults=True):
@@ -86,7 +86,7 @@ def encode_model_copy(config: JobConfig, content: bytes) -> bytes | None:
 def select_copy_metadata(config: JobConfig, content: bytes) -> Metadata:
     """Return the metadata of the model `content` that a device needs in a copy."""
     text = get_metadata(content).get(LAYER_NAMES_KEY)
-    is_kept = config.format_version >= _MIN_LAYER_NAMES_FORMAT
+    is_kept = config.format_version >= MIN_LAYER_NAMES_FORMAT
     return {LAYER_NAMES_KEY: text} if text and is_kept else {}
 
 

@@ -8,15 +8,19 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from rookfl.client.operator import OperatorClient
 from rookfl.copies import ModelStep
 from rookfl.core.config import JobConfig
 from rookfl.core.rounds.downloads import Grid
 from rookfl.protocol.encodings import decode_quantized, encode_model_copy
+from rookfl.protocol.errors import ErrorCode, ErrorReply, RefusalError
+from rookfl.protocol.operator import ClusterStatus, NodeStatus
 from rookfl.simulator.in_process import simulate_job
 from rookfl.simulator.trainers import TrainingFunctionError, _copy_tensors
 from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.layer_names import LAYER_NAMES_KEY
 from testkit.releases import RELEASE_COMMITS, create_release_prefix
+from testkit.scripted_transport import ScriptedTransport
 
 os.environ["KERAS_BACKEND"] = "torch"
 
@@ -155,6 +159,19 @@ def test_quantized_copies_identify_the_layers(tmp_path):
         assert compute_error(create_network("inputs", True), decode_quantized(copy), saved) < 0.1
     old_config = structs.replace(config, format_version=6)
     assert LAYER_NAMES_KEY not in get_metadata(encode_model_copy(old_config, content))
+
+
+@pytest.mark.parametrize("format_version", [6, 7])
+async def test_no_job_is_created_whose_copies_would_lack_the_record(tmp_path, format_version):
+    content = save_network(create_network("inputs"), tmp_path)
+    node = NodeStatus("c1", "coordinator", "a", "", True, True, format_version)
+    reply = ErrorReply(ErrorCode.JOB_EXISTS, "the job was sent", retryable=False)
+    transport = ScriptedTransport(ClusterStatus("c1", 1, [node]), reply)
+    message = {6: "which c1 would omit", 7: reply.message}[format_version]
+    with pytest.raises(RefusalError, match=message):
+        await OperatorClient(["http://c1"], "token", transport).create_job(
+            "a", JobConfig(), content
+        )
 
 
 @pytest.mark.parametrize("form", ["inputs", "option", "symmetric"])

@@ -62,6 +62,7 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         config_content = encode_request(export_fields(config))
         form.add_field("config", config_content, filename="config.json")
         if model_content is not None:
+            await self._check_layer_names(model_content)
             form.add_field("model", model_content, filename="model.safetensors")
         for name, file_name in config.source.files.items() if config.source else ():
             content = await asyncio.to_thread(Path(directory, file_name).read_bytes)
@@ -69,6 +70,22 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         payload = form()
         headers = {"Content-Type": payload.content_type}
         return await self._fetch_status("PUT", path, headers, await payload.as_bytes())
+
+    async def _check_layer_names(self, model_content: bytes) -> None:
+        """Only an upgraded coordinator waits with a new job until its copies keep the record."""
+        from rookfl.protocol.encodings import MIN_LAYER_NAMES_FORMAT
+        from rookfl.tensors import get_header
+        from rookfl.tensors.layer_names import LAYER_NAMES_KEY
+
+        if LAYER_NAMES_KEY.encode() not in get_header(model_content):
+            return
+        for node in (await self.get_cluster()).nodes:
+            if node.is_alive and node.format_version < MIN_LAYER_NAMES_FORMAT:
+                raise RefusalError(
+                    ErrorCode.INVALID_MODEL,
+                    f"the model identifies unnamed Keras layers by its metadata, which {node.name} "
+                    "would omit from the devices' copies; upgrade the cluster, or name the layers",
+                )
 
     async def update_config(self, job_id: str, changes: Mapping[str, object]) -> JobStatus:
         """Apply the JSON merge patch `changes` from the next round on. None restores a default."""

@@ -53,8 +53,11 @@ async def test_gate_refuses_a_cohort_that_omits_half_of_the_fleet(create_job, ca
     rounds = asyncio.gather(*(device.client.run_round(score_model) for device in entry.devices))
     message = f"omitted={cause} has 50.0% of the fleet, but 0 of 2 invitations"
     options = {"source_job_id": source.job_id}
-    with pytest.raises(RefusalError, match=f"gate_failed.* {message}.* app_version=2 has 50.0%"):
+    with pytest.raises(
+        RefusalError, match=f"gate_failed.* {message}.* app_version=2 has 50.0%"
+    ) as caught:
         await operator.release_version(job_id, 0, gate=Gate(), **options)
+    assert "(min_locale_share 0.51 passes," in caught.value.message
     await rounds
 
     evaluation = await operator.get_evaluation(job_id, 1)
