@@ -56,12 +56,14 @@ def test_demo_publishes_verified_versions_that_improve(start_demo, tmp_path):
 def test_signal_stops_every_process(start_demo, tmp_path, send_signal, signal_number):
     process = start_demo("--rounds", "1000")
     assert any(line.split()[:1] == ["1"] for line in process.stdout)
-    descendants = psutil.Process(process.pid).children(recursive=True)
+    children = psutil.Process(process.pid).children(recursive=True)
+    # A busy machine reuses process IDs within seconds.
+    descendants = [identity for child in children if (identity := identify_process(child.pid))]
     # 3 coordinators, 3 etcd members, 3 aggregators and 4 simulator processes at least.
     assert len(descendants) >= 13
     send_signal(process.pid, signal_number)
     assert process.wait(timeout=120) == 130
-    assert [child.pid for child in descendants if identify_process(child.pid)] == []
+    assert [child for child in descendants if child.is_running] == []
     assert "Traceback" not in process.stderr.read()
     assert list(tmp_path.iterdir()) == []
 

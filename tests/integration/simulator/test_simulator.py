@@ -204,12 +204,13 @@ async def test_signal_leaves_no_process(
     await create_job(FOREIGN_MODEL, cohort_size=20, quorum=5, goal_count=5, deadline_seconds=5)
     process = start_simulator('available_count = 30\ndeltas = "synthetic"')
     await operator.wait_for_version(job_id, 1, timeout_seconds=120)
-    descendants = psutil.Process(process.pid).children(recursive=True)
+    children = psutil.Process(process.pid).children(recursive=True)
+    descendants = [identity for child in children if (identity := identify_process(child.pid))]
     assert len(descendants) >= 2
     process.send_signal(signal_number)
     if signal_number != signal.SIGKILL:
         assert read_counters(process)["accepted_count"] >= 5
-    await wait_until(lambda: not any(identify_process(child.pid) for child in descendants), 60)
+    await wait_until(lambda: not any(child.is_running for child in descendants), 60)
     assert process.wait() == (-signal.SIGKILL if signal_number == signal.SIGKILL else 0)
 
 
