@@ -30,22 +30,44 @@ A locked marker is therefore a suspicion and no proof, and does not make the mem
 My first plan only made such a member wait for its witnesses, like a rebooted one. That is not enough, and was not for a reboot either: once the witness's node answers,
 the reverted member and a lagging one can elect a leader before the witness's etcd has started.
 
-So each node reports a priority: the term and index of its log's last entry, or the maximum if its log is not suspect. A suspect member waits while a majority precedes it, until those have committed an entry.
+So the members start in an order (`start_order.py`): those that run etcd, and then the others by the term and index of their log's last entry. A member waits while a majority precedes it, until those have committed an entry.
 The first majority then has the best log, and needs the vote of that log's member. A read would not do instead of the entry, since a leader answers it before its follower has caught up.
 
-A member that cannot vote reports no priority, or the others would wait forever: a learner, an empty, old or unwritable disk, and an etcd that has failed. A timeout would cover those with one rule,
-but would lose the write in a long partition.
+A learner, and a member with an empty or old disk, precedes nobody, or the others would wait forever. A timeout would cover those with one rule, but would lose the write in a long partition.
+
+### Every member follows the order
+
+At first only a suspect member waited, and one whose etcd had failed preceded nobody. That [lost the write](bugs/restarted-etcd-votes-without-priority.md), because a failed etcd restarts and votes.
+
+| Option | Verdict |
+|---|---|
+| A member that has reported a failure waits for a majority that has not | It forgets that when its node restarts, and an unwritable disk cannot store it. It would also wait in a cluster without any suspect log. |
+| Only three failures in a row count | A full disk or an occupied port gives three in a second, and the write's other holder would still be passed over. |
+| The suspect member names those that it has passed over | It must then stop etcd whenever its choice goes out of date. |
+| The suspect member stores and reports its suspicion until a quorum commits, and whoever sees it follows the order | Chosen. Without a suspect log nothing changes. |
+
+- Whoever sees a suspect log also needs the witnesses of a rebooted host. Otherwise the lagging member could join the running suspect one while the holder's node is down.
+- Each start checks twice, the second time after it has reported that it runs. So the last of any majority to check sees all its other members, and the holder ahead of itself. With one check, the model loses the write.
+- A failed member keeps its rank only if its log is ahead of every member that runs or has not failed. An exit by a signal counts like any other.
+- A node of 0.6.0 reports nothing, and counts as running.
+
+The model in `test_start_order.py` interleaves the checks with exits, pauses, crashes and power losses. My first rule deadlocked in 40 of 6,000 seeds with four members, and in 33 with five:
+two failed members had equal best logs, and the one that would have recovered waited for the other. Now a member that checks counts its own log as available.
+30,000 seeds each with three, four and five members then had no loss and no deadlock.
 
 ## Cost
 
 - No commit waits for anything new. Each coordinator has one more idle process.
 - After a power loss, the members outside the first majority start after the election. One whose two peers cannot reach each other, or whose peer's etcd is paused, waits until that ends.
-- `state.json` has `is_voter`, and a witness message `start_priority`. A node of 0.6.0 ignores both, and nobody waits for it.
+- If an etcd keeps failing after a power loss, and its log is ahead of both others, the cluster waits until it is repaired or its directory is emptied. Those entries may be unconfirmed, but nothing shows it.
+  A coordinator that stays down after a power loss needs the same step. So does a node of 0.6.0 whose etcd cannot vote.
+- `state.json` has `is_learner` and `is_log_suspect`, and a witness message `start_status`. A node of 0.6.0 ignores them.
 
 ## What it does not cover
 
 - A virtual machine that is reverted with its memory, [which no rule can recognize](bugs/old-disk-of-release-0-5-is-trusted.md).
 - A mounted volume that is reverted under the running etcd, which then crashes before its next counter. The kernel then marks the reverted state.
-- A lagging member [whose etcd has failed and restarted](bugs/restarted-etcd-votes-without-priority.md), which is an open bug.
-- A second fault of the write's other holder: its disk is lost, or its etcd fails.
-- Among five, a fifth member that returns during the first election, while both other holders of the write are suspect too.
+- The loss of the disk of the write's other holder.
+- A lagging member that cannot know of the suspect log when it starts: it runs 0.6.0, or the suspect member's etcd runs while its node does not answer.
+  Either needs the holder's etcd to be paused too, and the suspect member to have started first.
+- A lagging member that crashed within 0.2 s of its promotion, and so still reports that it is a learner.

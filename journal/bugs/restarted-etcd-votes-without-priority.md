@@ -1,6 +1,6 @@
 # A reverted member loses a confirmed write if the lagging member's etcd has exited once
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found this gap in [the order of starts](../etcd-exit-marker.md#voting), in two of two runs with real processes. It needs three faults:
 
@@ -8,13 +8,23 @@ An independent tester (a model) found this gap in [the order of starts](../etcd-
 2. c2's node answers, but its etcd is paused or late.
 3. c3 returns, and its etcd exits once with a code, as after a panic or a full disk, and restarts.
 
-c1 and c3 then elect a leader without the write. If c3's etcd is killed by a signal instead, c1 waits.
+c1 and c3 then elected a leader without the write.
 
-**Cause.** A member whose etcd has failed reports no priority until it has voted again, so that nobody waits for it forever. Its restarted etcd does vote.
-c1 therefore sees no majority that precedes it, and starts. By the code, the same holds at a lagging member's first start after 0.6.0.
+**Cause.** A member whose etcd had failed reported no priority until it had voted again, so that nobody waited for it forever. Its restarted etcd did vote.
+c1 therefore saw no majority that preceded it, and started.
 
-**No fix has been tried.** The invariant is that a member without a priority does not vote before the others. That needs two changes:
-a member reports its priority whenever its etcd runs, and one that has reported none waits for a majority that has one before it restarts etcd.
-The second can make two members wait for each other, so it needs a test of concurrent starts.
+**Fix.** While any voter's log is suspect, every member checks the order before each start, and a running member precedes all others. The suspicion lasts until a quorum commits.
+That covers the same mistake's other forms:
 
-**Test:** `test_reverted_member_waits_for_a_member_whose_etcd_has_restarted` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`, as an expected failure.
+| Form | Before | Now |
+|---|---|---|
+| c3's first start after 0.6.0, or c3 still runs 0.6.0 | Lost the write | c1 waits |
+| c3 is repaired, or c1 and c3 restart, after c1 has started | Lost the write | One of them waits |
+| c2's etcd fails | Lost the write | One of them waits, and names c2 and the remedy |
+| A signal keeps killing an etcd after a power loss | The third member waited forever | It starts if another member has that log's entries |
+| A full disk left the exit marker empty | A plain restart needed both peers | It needs one |
+
+**Cost.** An ordinary restart does nothing new. [The design](../etcd-exit-marker.md#cost) lists the new waits.
+
+**Test.** `tests/unit/etcd_supervisor/test_start_order.py` has a seeded model of concurrent starts. `tests/integration/etcd_supervisor/test_etcd_disk_faults.py` has each form with real members,
+from `test_reverted_member_waits_for_a_running_member` on.

@@ -1,5 +1,6 @@
 """The membership and maintenance calls of etcd's JSON gateway."""
 
+import asyncio
 from base64 import b64encode
 from collections.abc import Iterable
 from typing import TypeVar
@@ -140,12 +141,14 @@ class EtcdAdmin:
         await self._call_gateway("maintenance/alarm", request, object)
 
     async def _call_gateway(self, path: str, request: object, reply_type: type[T]) -> T:
-        failures, timeout = [], aiohttp.ClientTimeout(self._timeout_seconds)
+        failures = []
         for url in self._urls:
             try:
-                async with self._session.post(
-                    f"{url}/v3/{path}", json=request, timeout=timeout
-                ) as response:
+                # aiohttp's total timeout would discard a cancellation of the same loop iteration.
+                async with (
+                    asyncio.timeout(self._timeout_seconds),
+                    self._session.post(f"{url}/v3/{path}", json=request) as response,
+                ):
                     body = await response.read()
                 if response.ok:
                     return msgspec.json.decode(body, type=reply_type, strict=False)

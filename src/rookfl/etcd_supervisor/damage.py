@@ -59,7 +59,8 @@ class DamageDetector:
             return
         try:
             await asyncio.to_thread(self._check_host)
-            await asyncio.wait_for(self._run_control(arguments), _CONTROL_TIMEOUT_SECONDS)
+            async with asyncio.timeout(_CONTROL_TIMEOUT_SECONDS):
+                await self._run_control(arguments)
             self._exit_count = previous_count + 1
         except OSError as error:
             _logger.error("etcd keeps exiting, and its data is not the cause: %r", error)

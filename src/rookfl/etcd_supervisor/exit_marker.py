@@ -23,12 +23,13 @@ class MarkerLock(NamedTuple):
 
 
 def is_marker_locked(path: Path) -> bool:
-    """Blocks. Releases up to 0.6.0 create no such file."""
+    """Blocks. Releases up to 0.6.0 create no such file, and a full disk leaves it empty."""
     try:
         content = path.read_bytes()
     except FileNotFoundError:
         return False
-    return content[: marker_holder.MUTEX_SIZE] == content[marker_holder.MUTEX_SIZE :]
+    mutex, locked_mutex = content[: marker_holder.MUTEX_SIZE], content[marker_holder.MUTEX_SIZE :]
+    return bool(mutex) and mutex == locked_mutex
 
 
 @contextlib.asynccontextmanager

@@ -11,9 +11,10 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from aiohttp import web
+from msgspec import structs
 
 from rookfl.auth.key_rings import KeyRing
 from rookfl.etcd_supervisor.admin import EtcdAdmin, Member, MembershipError
@@ -24,7 +25,8 @@ from rookfl.etcd_supervisor.divergence import wait_for_divergence
 from rookfl.etcd_supervisor.exit_marker import MarkerLock, lock_marker
 from rookfl.etcd_supervisor.member_state import TWO_COORDINATORS_ADVICE, MemberDirectory
 from rookfl.etcd_supervisor.process import EtcdOutput, create_etcd_arguments, run_etcd
-from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness
+from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness, WitnessMessage
+from rookfl.etcd_supervisor.start_order import has_suspect_voter, list_preferred_voters
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.sessions import create_session
 
@@ -32,8 +34,19 @@ _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_RESTART_DELAY_SECONDS = 10.0
 _LOG_INTERVAL_SECONDS = 5.0
 _MOVED_LEARNER_REASON = "the learner has moved, and cannot be promoted"
+_CHANGED_DISK_REASON = (
+    "the host has rebooted, the container is new, or the data directory was copied, "
+    "was reverted or has no identity"
+)
+_SUSPECT_LOG_REASON = "a coordinator's host has lost power, or its disk was copied while etcd ran"
 
 _logger = logging.getLogger(__name__)
+
+_Peers = dict[str, WitnessMessage]
+
+
+def _list_etcd_urls(replies: Iterable[WitnessMessage]) -> list[str]:
+    return [reply.etcd_url for reply in replies]
 
 
 class EtcdMember:
@@ -103,11 +116,16 @@ class EtcdMember:
         while True:
             start_time = time.monotonic()
             try:
+                await self._witness.update_log_position()
                 arguments = await self._prepare_start()
                 # A snapshot without the lock then precedes the counter of this start.
                 async with lock_marker(self._directory.exit_marker_file) as lock:
-                    await self._record_start()
-                    await self._run_member(arguments, lock)
+                    self._witness.is_etcd_running = True
+                    try:
+                        await self._record_start()
+                        await self._run_member(arguments, lock)
+                    finally:
+                        self._witness.is_etcd_running = False
             except MembershipError as error:
                 self._log_retry(f"etcd member is not started: {error}")
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
@@ -156,9 +174,9 @@ class EtcdMember:
                 # If the other members fail too, this data may be needed for a quorum.
                 self._log_retry(str(error))
         if self._directory.has_etcd_data() and not await witness.is_disk_unchanged():
-            self._check_witness_count(peers)
+            self._check_witness_count(peers, _CHANGED_DISK_REASON)
+        if self._is_start_ordered(peers):
             await self._check_start_order(peers)
-        witness.suspect_log_position = None
         return create_etcd_arguments(
             self._config,
             self._member,
@@ -172,19 +190,23 @@ class EtcdMember:
         """Any copy of the disk from before this start must be recognized as old afterwards."""
         witness = self._witness
         await witness.advance_counter()
-        await self._consult_majority(is_durable=True)
+        peers = await self._consult_majority(is_durable=True)
+        # Of two members that start at once, at least one now sees that the other is running.
+        if self._is_start_ordered(peers):
+            # A coordinator that cannot store the counters has not answered the durable request.
+            await self._check_start_order(await self._consult_majority())
         await witness.record_disk_identity()
         if not await witness.check_log() or witness.is_disk_behind:
             raise MembershipError("a late check showed that the disk is old")
 
-    async def _find_defect(self, peers: dict[str, str], version: tuple[int, int] | None) -> str:
+    async def _find_defect(self, peers: _Peers, version: tuple[int, int] | None) -> str:
         """Return why a member with a current disk must be replaced, or "" if it need not."""
         if self._rejoin_reason:
             return self._rejoin_reason
         if not (self._damage.is_damaged and version):
             return ""
         peer_versions = []
-        for url in peers.values():
+        for url in _list_etcd_urls(peers.values()):
             with contextlib.suppress(MembershipError):
                 status = await self._create_admin([url]).get_status()
                 peer_versions.append(tuple(map(int, status.version.split(".")[:2])))
@@ -198,7 +220,7 @@ class EtcdMember:
         )
         return ""
 
-    async def _consult_majority(self, *, is_durable: bool = False) -> dict[str, str]:
+    async def _consult_majority(self, *, is_durable: bool = False) -> _Peers:
         peers = await self._witness.exchange_counters(self._session, is_durable=is_durable)
         if 1 + len(peers) <= len(self._config.coordinators) // 2:
             raise MembershipError(
@@ -209,32 +231,46 @@ class EtcdMember:
             )
         return peers
 
-    def _check_witness_count(self, peers: dict[str, str]) -> None:
+    def _check_witness_count(self, peers: _Peers, reason: str) -> None:
         """Refuse if this member and the absent ones are a majority, whose writes no peer saw."""
         absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
         if absent_names and 1 + len(absent_names) > len(self._config.coordinators) // 2:
             raise MembershipError(
-                "the host has rebooted, the container is new, or the data directory was copied, "
-                "was reverted or has no identity, "
-                f"and only {sorted(absent_names)} can show that the disk is current; "
+                f"{reason}, and only {sorted(absent_names)} can show that the disk is current; "
                 "start one of them, with an empty data directory if its disk is lost"
             )
 
-    async def _check_start_order(self, peers: dict[str, str]) -> None:
-        """No counter covers the last writes, so the majority with the best logs elects first."""
-        names = self._witness.list_preferred_voters(peers)
-        if len(names) > len(self._config.coordinators) // 2:
-            try:
-                await self._create_admin([peers[name] for name in names]).commit_empty_entry()
-            except MembershipError as error:
-                raise MembershipError(
-                    "the host has lost power, or the disk was copied while etcd ran, so "
-                    f"{names} must elect a leader first: {error}"
-                ) from error
+    def _is_start_ordered(self, peers: _Peers) -> bool:
+        statuses = [self._witness.get_start_status(), *(p.start_status for p in peers.values())]
+        return has_suspect_voter(statuses) and self._directory.has_etcd_data()
 
-    async def _rejoin_cluster(self, peers: dict[str, str], reason: str) -> dict[str, str]:
+    async def _check_start_order(self, peers: _Peers) -> None:
+        """No counter covers the last writes, so the majority with the best logs elects first."""
+        witness, own_name = self._witness, self._config.name
+        self._check_witness_count(peers, _SUSPECT_LOG_REASON)
+        await witness.load_log_position()
+        statuses = {name: reply.start_status for name, reply in peers.items()}
+        statuses[own_name] = structs.replace(witness.get_start_status(), is_running=False)
+        names = list_preferred_voters(own_name, statuses)
+        if len(names) <= len(self._config.coordinators) // 2:
+            return
+        try:
+            await self._create_admin([peers[name].etcd_url for name in names]).commit_empty_entry()
+        except MembershipError as error:
+            advice = "".join(
+                f"; if the etcd of {name} keeps failing, repair it, or start {name} with an empty "
+                "data directory, which gives up the entries that only it has"
+                for name in names
+                if statuses[name].has_failed and not statuses[name].is_running
+            )
+            raise MembershipError(
+                f"{_SUSPECT_LOG_REASON}, so {names} must elect a leader first{advice}: {error}"
+            ) from error
+        await witness.record_quorum_commit()
+
+    async def _rejoin_cluster(self, peers: _Peers, reason: str) -> dict[str, str]:
         """Replace this member by a learner with no data. Return the members' peer URLs."""
-        admin = self._create_admin(list(peers.values()))
+        admin = self._create_admin(_list_etcd_urls(peers.values()))
         try:
             for member in await admin.list_members():
                 name = self._get_member_name(member)
@@ -264,6 +300,7 @@ class EtcdMember:
                     self._announce_peer_url(),
                     self._detect_removal(output),
                     self._compare_data(),
+                    self._report_log_position(),
                 )
                 tasks = [process, *map(group.create_task, steps)]
                 # A witness that was unreachable at the start can still show that the disk is old.
@@ -280,12 +317,13 @@ class EtcdMember:
                     task.cancel()
         finally:
             witness.is_counting = witness.is_log_open = self.is_voting = False
+            witness.is_etcd_running, witness.log_position = False, None
         if output.has_lost_entries:
             await witness.mark_disk_behind()
         elif process.cancelled():
             self._damage.reset_exits()
         else:
-            witness.has_etcd_failed |= process.result() >= 0
+            witness.has_etcd_failed = True
             self.wait_reason = f"etcd has exited with code {process.result()}"
             if output.resource_error:
                 self.wait_reason += f": {output.resource_error}"
@@ -333,13 +371,19 @@ class EtcdMember:
         with contextlib.suppress(OSError):
             await self._witness.mark_disk_behind()
 
+    async def _report_log_position(self) -> None:
+        """It shows a waiting member that it does not need the log of a failed one."""
+        while True:
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+            await self._witness.update_log_position()
+
     async def _announce_peer_url(self) -> None:
         """A member may need a snapshot before it answers, which is sent to its registered URL."""
         await asyncio.sleep(self._config.node_timeout_seconds)
         while not self.is_voting:
             with contextlib.suppress(MembershipError):
                 peers = await self._consult_majority()
-                await self._update_peer_url(self._create_admin(list(peers.values())))
+                await self._update_peer_url(self._create_admin(_list_etcd_urls(peers.values())))
             await asyncio.sleep(self._config.node_timeout_seconds)
 
     async def _detect_removal(self, output: EtcdOutput) -> None:
@@ -370,7 +414,7 @@ class EtcdMember:
 
     async def _find_peer_urls(self) -> list[str]:
         """Return the client URLs of the members whose coordinators answer."""
-        return list((await self._witness.exchange_counters(self._session)).values())
+        return _list_etcd_urls((await self._witness.exchange_counters(self._session)).values())
 
     def _create_admin(self, urls: list[str]) -> EtcdAdmin:
         # In a fixed order, an isolated member's outdated member list would be read every time.

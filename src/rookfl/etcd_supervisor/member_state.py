@@ -42,8 +42,10 @@ class MemberState(Struct, frozen=True):
     disk_identity: str | None = None
     # False if release 0.6.0 or an earlier one, which keep no `HostCounter`, ran etcd last.
     has_host_counter: bool = False
-    # True once etcd has voted on this data. A learner cannot help to form a quorum.
-    is_voter: bool = False
+    # True from a rejoin until etcd has voted. A learner cannot help to form a quorum.
+    is_learner: bool = False
+    # True from a locked exit marker, which the next start overwrites, until a quorum commits.
+    is_log_suspect: bool = False
 
 
 class MemberDirectory:

@@ -8,7 +8,7 @@ acknowledged log entries. Counters are comparable only within one cluster.
 import asyncio
 import logging
 import secrets
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, TypeVar
 
@@ -23,6 +23,7 @@ from rookfl.etcd_supervisor.host_counter import HostCounter
 from rookfl.etcd_supervisor.log_checkpoint import LostLogError, advance_checkpoint, is_log_intact
 from rookfl.etcd_supervisor.log_position import read_log_position
 from rookfl.etcd_supervisor.member_state import MemberDirectory
+from rookfl.etcd_supervisor.start_order import LogPosition, StartStatus, has_suspect_voter
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.peers.transport import send_peer_request
 from rookfl.protocol.errors import UnavailableError
@@ -34,8 +35,6 @@ WITNESS_PATH = "/peer/etcd/witness"
 _INTERVAL_SECONDS = 0.5
 # Starts an ID that a founder has proposed. Every disk of that cluster has had an identity.
 _NEW_CLUSTER_PREFIX = "new-"
-# It exceeds the term and index of every log.
-_COMPLETE_LOG_PRIORITY = 2**62, 0
 
 _logger = logging.getLogger(__name__)
 
@@ -49,8 +48,8 @@ class WitnessMessage(Struct, frozen=True):
     coordinators: dict[str, str]
     name: str
     cluster_id: str | None
-    # The sender's rank in `list_preferred_voters`. None if it cannot vote, or runs release 0.6.0.
-    start_priority: tuple[int, int] | None = None
+    # Release 0.6.0 sends none, and starts etcd without regard to the others' logs.
+    start_status: StartStatus = StartStatus(is_running=True)
 
 
 class Witness:
@@ -76,9 +75,9 @@ class Witness:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="witness")
         self._is_founder = False
         self._is_log_intact = True
-        # The last term and index of a log that may have lost entries since the last counter.
-        self.suspect_log_position: tuple[int, int] | None = None
-        # True from a failure of etcd, other than by a signal, until it votes again.
+        # These three are fields of `StartStatus`.
+        self.log_position: LogPosition | None = None
+        self.is_etcd_running = False
         self.has_etcd_failed = False
         self.is_counting = False
         # False while the state cannot be stored. etcd must stop: no counter would cover its writes.
@@ -145,29 +144,46 @@ class Witness:
             return self._is_log_intact
 
     async def check_exit_marker(self) -> None:
-        """Update `suspect_log_position`. This process must not have the marker locked."""
-        directory, checkpoint = self._directory, self._stored.log_checkpoint
-        if not await self._run_blocking(lambda: is_marker_locked(directory.exit_marker_file)):
-            self.suspect_log_position = None
-        elif self.suspect_log_position is None:
-            self.suspect_log_position = await self._run_blocking(
-                lambda: read_log_position(directory.log_directory, checkpoint)
-            )
+        """This process must not have the marker locked."""
+        path = self._directory.exit_marker_file
+        if await self._run_blocking(lambda: is_marker_locked(path)):
+            await self._store_state(is_log_suspect=True)
 
-    def list_preferred_voters(self, names: Iterable[str]) -> list[str]:
-        """Return those whose log is not suspect, or is ahead of this member's suspect one."""
-        if self.suspect_log_position is None:
-            return []
-        return sorted(
-            name
-            for name in names
-            if (priority := self._last_replies[name].start_priority)
-            and (priority, name) > (self.suspect_log_position, self._config.name)
+    def get_start_status(self) -> StartStatus:
+        is_usable = self.is_etcd_running or (
+            self._is_log_intact
+            and not (self.is_disk_behind or self.is_disk_unidentified)
+            and self._directory.has_etcd_data()
         )
+        return StartStatus(
+            is_running=self.is_etcd_running,
+            can_vote=is_usable and not self._stored.is_learner,
+            has_failed=self.has_etcd_failed or not self.is_writable,
+            is_log_suspect=self._stored.is_log_suspect,
+            log_position=self.log_position,
+        )
+
+    async def update_log_position(self) -> None:
+        """Reading a log can take seconds, so do it only if another member's start depends on it."""
+        statuses = [reply.start_status for reply in self._last_replies.values()]
+        if not has_suspect_voter([self.get_start_status(), *statuses]):
+            self.log_position = None
+        elif not self.is_etcd_running or any(status.has_failed for status in statuses):
+            await self.load_log_position()
+
+    async def load_log_position(self) -> None:
+        if self.log_position is None:
+            arguments = self._directory.log_directory, self._stored.log_checkpoint
+            try:
+                self.log_position = await asyncio.to_thread(read_log_position, *arguments)
+            except OSError as error:
+                # Such a log is lost, like that of an empty disk, so nobody may wait for it.
+                _logger.warning("cannot read the last entry of etcd's log: %s", error)
+                self.log_position = 0, 0
 
     async def is_disk_unchanged(self) -> bool:
         """Return whether etcd last ran on this state of these very files, on this running host."""
-        if self.suspect_log_position is not None:
+        if self._stored.is_log_suspect:
             return False
         host_counter = await self._run_blocking(self._host_counter.read_value)
         if host_counter is None and self._stored.has_host_counter:
@@ -189,8 +205,12 @@ class Witness:
         await self._store_state(cluster_id=cluster_id)
 
     async def record_voter(self) -> None:
-        await self._store_state(is_voter=True)
+        await self._store_state(is_voter=True, is_log_suspect=False)
         self.has_etcd_failed = False
+
+    async def record_quorum_commit(self) -> None:
+        """The others have committed an entry, so a quorum has all that this log may have lost."""
+        await self._store_state(is_log_suspect=False)
 
     async def run(self, session: aiohttp.ClientSession) -> None:
         """Store and exchange the counters periodically, until cancelled."""
@@ -220,13 +240,13 @@ class Witness:
         await self._store_state()
 
     async def mark_disk_replaced(self) -> None:
-        await self._store_state(is_replaced=True)
+        await self._store_state(is_replaced=True, is_log_suspect=False)
 
     async def exchange_counters(
         self, session: aiohttp.ClientSession, *, is_durable: bool = False
-    ) -> dict[str, str]:
-        """Return the etcd URLs of the coordinators that answered and list this one, by name."""
-        etcd_urls = {}
+    ) -> dict[str, WitnessMessage]:
+        """Return the replies of the coordinators that answered and list this one, by name."""
+        replies = {}
 
         async def exchange_with_peer(name: str, url: str) -> None:
             parts = [memoryview(self._encode_message(is_durable))]
@@ -242,11 +262,11 @@ class Witness:
             self._last_replies[name] = reply
             self._merge_message(reply)
             if self._is_listed(reply) and not self._is_of_other_cluster(reply):
-                etcd_urls[name] = reply.etcd_url
+                replies[name] = reply
 
         peers = [item for item in self._config.coordinators.items() if item[0] != self._config.name]
         await asyncio.gather(*(exchange_with_peer(name, url) for name, url in peers))
-        return etcd_urls
+        return replies
 
     async def handle_exchange(self, request: web.Request) -> web.Response:
         try:
@@ -268,19 +288,10 @@ class Witness:
             # even with --bootstrap.
             self._merge_counters(dict.fromkeys(coordinators.keys() - self._witnessed.keys(), 1))
         name, cluster_id = self._config.name, self._stored.cluster_id
-        sender = coordinators, name, cluster_id, self._get_start_priority()
+        sender = coordinators, name, cluster_id, self.get_start_status()
         return msgspec.json.encode(
             WitnessMessage(self._witnessed, self._etcd_url, is_durable, *sender)
         )
-
-    def _get_start_priority(self) -> tuple[int, int] | None:
-        """Others wait for a member with a priority, so one that cannot vote must have none."""
-        is_usable = self._stored.is_voter and self._is_log_intact and self.is_writable
-        if not is_usable or self.is_disk_behind or self.has_etcd_failed:
-            return None
-        if not self._directory.has_etcd_data():
-            return None
-        return self.suspect_log_position or _COMPLETE_LOG_PRIORITY
 
     def _is_listed(self, reply: WitnessMessage) -> bool:
         """A coordinator that was removed, or has moved elsewhere, must not add itself again."""
@@ -323,6 +334,7 @@ class Witness:
         cluster_id: str | None = None,
         is_verified: bool = False,
         is_voter: bool = False,
+        is_log_suspect: bool | None = None,
     ) -> None:
         async with self._write_lock:
             await self._reload_state()
@@ -356,7 +368,8 @@ class Witness:
                 log_checkpoint=checkpoint,
                 disk_identity=disk_identity,
                 has_host_counter=stored.has_host_counter or is_current,
-                is_voter=is_voter or (stored.is_voter and not is_replaced),
+                is_learner=is_replaced or (stored.is_learner and not is_voter),
+                is_log_suspect=stored.is_log_suspect if is_log_suspect is None else is_log_suspect,
             )
             if state != stored:
                 await self._run_blocking(lambda: directory.write_state(state))

@@ -30,7 +30,6 @@ from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import StateReplica
 from rookfl.storage.state.snapshot import Snapshot
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.etcd_supervisor import member_group
 from tests.integration.etcd_supervisor.disk_damage import PAGE_SIZE, zero_block
 from tests.integration.etcd_supervisor.member_group import (
@@ -474,29 +473,107 @@ async def test_volume_that_is_reverted_within_one_counter_interval_waits(
     await group.assert_recovered(1)
 
 
-@mark_known_bug("restarted-etcd-votes-without-priority")
-async def test_reverted_member_waits_for_a_member_whose_etcd_has_restarted(create_group, tmp_path):
-    group = await create_group()
-    await revert_last_write(group)
-    # The first start of member 2 exits with a code, and the next one runs etcd.
-    path, flag = tmp_path / "failing-etcd", tmp_path / "has-failed"
-    failure = f'[ "$1" = --version ] || [ -e {flag} ] || {{ touch {flag}; exit 2; }}'
+def fail_etcd_starts(group, index, path, command="exit 2"):
+    """Return the file whose presence makes each start of the member's etcd run `command`."""
+    flag = path.with_suffix(".fail")
+    flag.touch()
+    failure = f'[ "$1" = --version ] || [ ! -e {flag} ] || {command}'
     path.write_text(f'#!/bin/sh\n{failure}\nexec {resolve_etcd_binary()} "$@"\n')
     path.chmod(0o755)
-    group.change_member_config(2, binary=path)
-    delay_etcd_start(group, 0, tmp_path / "slow-etcd")
+    group.change_member_config(index, binary=path)
+    return flag
+
+
+async def assert_majority_waits(group, reason="must elect a leader first"):
+    """Members 1 and 2 lack the last write, so they must not both run etcd."""
+    members = group.members[1], group.members[2]
+
+    def is_waiting(member):
+        return reason in member.wait_reason and not member._witness.is_etcd_running
+
+    for _ in range(2):
+        for member in members:
+            member.wait_reason = ""
+        await wait_until(lambda: any(m.is_voting or is_waiting(m) for m in members))
+        assert not any(member.is_voting for member in members)
+
+
+@pytest.mark.parametrize("lagging_member", ["restarted", "upgraded", "of release 0.6.0"])
+async def test_reverted_member_waits_for_a_running_member(create_group, tmp_path, lagging_member):
+    group = await create_group()
+    await revert_last_write(group)
+    start_flag = delay_etcd_start(group, 0, tmp_path / "slow-etcd")
+    failure_flag = fail_etcd_starts(group, 2, tmp_path / "failing-etcd")
+    if lagging_member != "restarted":
+        failure_flag.unlink()
+        directory = group.get_directory(2)
+        state = directory.read_state()
+        names = "name", "cluster_id", "log_checkpoint", "disk_identity"
+        convert_to_release_0_5(directory, **{name: getattr(state, name) for name in names})
+        directory.exit_marker_file.unlink()
     group.spawn_members(0, 2)
-    await wait_until(lambda: group.members[2]._witness.has_etcd_failed)
+    witness = group.members[2]._witness
+    if lagging_member == "restarted":
+        await wait_until(lambda: witness.has_etcd_failed)
+        failure_flag.unlink()
+    elif lagging_member == "of release 0.6.0":
+        encode = witness._encode_message
+        witness._encode_message = lambda *x: encode(*x).replace(b"start_status", b"unknown")
     await wait_until(lambda: group.find_etcd_process(2))
 
     group.spawn_members(1)
-    member = group.members[1]
-    await wait_until(lambda: member.is_voting or "must elect a leader first" in member.wait_reason)
-    with expect_bug():
-        assert not member.is_voting
+    await assert_majority_waits(group)
+    start_flag.touch()
+    await group.wait_for_voters(0, 1, 2)
+    await group.assert_recovered(1)
 
 
-@pytest.mark.parametrize("defect", [None, "exit", "learner", "empty log directory"])
+async def test_repaired_member_waits_for_the_reverted_member_that_started(create_group, tmp_path):
+    group = await create_group()
+    await revert_last_write(group)
+    start_flag = delay_etcd_start(group, 0, tmp_path / "slow-etcd")
+    failure_flag = fail_etcd_starts(group, 2, tmp_path / "failing-etcd")
+    group.spawn_members(0, 1, 2)
+    await wait_until(lambda: group.find_etcd_process(1))
+    failure_flag.unlink()
+    await assert_majority_waits(group)
+
+    # Both nodes start at once, and the exit marker of member 1 is no longer locked.
+    await group.kill_members(1, 2)
+    group.spawn_members(1, 2)
+    await assert_majority_waits(group)
+
+    await group.kill_members(0, 2)
+    group.spawn_members(2)
+    await assert_majority_waits(group, "can show that")
+
+    start_flag.touch()
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
+
+
+async def test_members_wait_for_the_only_log_with_a_write_while_its_etcd_fails(
+    create_group, tmp_path
+):
+    group = await create_group()
+    await revert_last_write(group)
+    failure_flag = fail_etcd_starts(group, 0, tmp_path / "failing-etcd")
+    group.spawn_members(0, 1, 2)
+    await assert_majority_waits(group, f"if the etcd of {group.configs[0].name} keeps failing")
+    failure_flag.unlink()
+    await group.wait_for_voters(0, 1, 2)
+    await group.assert_recovered(1)
+
+
+async def test_member_with_an_empty_exit_marker_restarts_while_another_is_down(create_group):
+    group = await create_group()
+    await group.kill_members(0, 1, 2)
+    group.get_directory(1).exit_marker_file.write_bytes(b"")
+    assert not await is_member_waiting(group)
+
+
+@pytest.mark.parametrize("defect", [None, "exit", "signal", "learner", "empty log directory"])
 async def test_cluster_starts_after_power_loss_without_its_best_log(create_group, tmp_path, defect):
     group = await create_group()
     paths = [group.get_directory(index).exit_marker_file for index in range(3)]
@@ -508,14 +585,12 @@ async def test_cluster_starts_after_power_loss_without_its_best_log(create_group
         group.members[2]._promote_member = lambda _: asyncio.sleep(0)
         await wait_until(group.get_directory(2).has_etcd_data)
     await group.kill_members(0, 1, 2)
-    # The log of member 2 is not suspect, so it precedes the others.
+    # The log of member 2 is not suspect, and of equal logs its name comes first.
     for path, content in zip(paths[:2], locked_markers, strict=False):
         path.write_bytes(content)
-    if defect == "exit":
-        group.change_member_config(2, binary=tmp_path / "failing-etcd")
-        script = f'#!/bin/sh\n[ "$1" = --version ] && exec {resolve_etcd_binary()} "$@"\n'
-        (tmp_path / "failing-etcd").write_text(script)
-        (tmp_path / "failing-etcd").chmod(0o755)
+    if defect in ("exit", "signal"):
+        command = "exit 0" if defect == "exit" else "kill -KILL $$"
+        fail_etcd_starts(group, 2, tmp_path / "failing-etcd", command)
     elif defect == "empty log directory":
         shutil.rmtree(group.get_directory(2).log_directory)
 

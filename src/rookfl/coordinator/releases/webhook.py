@@ -44,8 +44,7 @@ class WebhookSender:
 
     async def run(self) -> None:
         delay_seconds = _MIN_DELAY_SECONDS
-        timeout = aiohttp.ClientTimeout(total=_REQUEST_TIMEOUT_SECONDS)
-        async with aiohttp.ClientSession(timeout=timeout) as session:
+        async with aiohttp.ClientSession() as session:
             while True:
                 await asyncio.sleep(delay_seconds)
                 has_failed = False
@@ -113,7 +112,8 @@ class WebhookSender:
         }
         try:
             request = session.post(self._url, data=body, headers=headers, allow_redirects=False)
-            async with request as response:
+            # aiohttp's total timeout would discard a cancellation of the same loop iteration.
+            async with asyncio.timeout(_REQUEST_TIMEOUT_SECONDS), request as response:
                 if 200 <= response.status < 300:
                     return True
                 cause = f"status {response.status}"

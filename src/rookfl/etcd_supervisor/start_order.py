@@ -1,0 +1,50 @@
+"""Which members elect a leader first while a log is suspect (journal/etcd-exit-marker.md).
+
+A suspect log may lack acknowledged entries. So no member starts etcd if it and the running ones
+could elect a leader without the most recent log.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from msgspec import Struct
+
+# The term and index of a log's last entry.
+LogPosition = tuple[int, int]
+
+# It exceeds every position.
+_MAX_PRIORITY = 2**62, 0
+
+
+class StartStatus(Struct, frozen=True):
+    # From before the last check of a start until etcd has exited.
+    is_running: bool
+    # False for a learner, and for data that only a rejoin can replace.
+    can_vote: bool = True
+    # From an exit of etcd or an error of the disk until the member has voted again.
+    has_failed: bool = False
+    is_log_suspect: bool = False
+    # None until it is read. The log of a running etcd can be ahead of it.
+    log_position: LogPosition | None = None
+
+
+def has_suspect_voter(statuses: Iterable[StartStatus]) -> bool:
+    return any(status.is_log_suspect and status.can_vote for status in statuses)
+
+
+def list_preferred_voters(own_name: str, statuses: Mapping[str, StartStatus]) -> list[str]:
+    """Return the members that precede `own_name`, which waits if they are a majority."""
+    voters = {name: status for name, status in statuses.items() if status.can_vote}
+    # A failed member may never run, so it has a priority only if none of these has its entries.
+    available_positions = {
+        name: status.log_position
+        for name, status in voters.items()
+        if status.log_position and (status.is_running or not status.has_failed or name == own_name)
+    }
+    priorities = {}
+    for name, status in voters.items():
+        other_positions = (item for key, item in available_positions.items() if key != name)
+        if status.is_running or status.log_position is None:
+            priorities[name] = _MAX_PRIORITY, name
+        elif not status.has_failed or status.log_position > max(other_positions, default=()):
+            priorities[name] = status.log_position, name
+    return sorted(name for name in priorities if priorities[name] > priorities.get(own_name, ()))

@@ -1,0 +1,174 @@
+"""A seeded model of concurrent starts, after a volume has lost an acknowledged entry."""
+
+import random
+from dataclasses import dataclass
+
+import pytest
+from msgspec import structs
+
+from rookfl.etcd_supervisor.start_order import StartStatus, has_suspect_voter, list_preferred_voters
+
+CONFIRMED_POSITION = 1, 5
+SEEDS = range(1500)
+
+
+@dataclass
+class Member:
+    position: tuple
+    is_log_suspect: bool
+    # "down", "waiting", "starting" or "running". The node answers unless it is down.
+    phase: str = "down"
+    can_vote: bool = True
+    has_failed: bool = False
+    is_position_loaded: bool = False
+    is_paused: bool = False
+    is_always_failing: bool = False
+
+    def get_status(self):
+        position = self.position if self.is_position_loaded else None
+        is_running = self.phase in ("starting", "running")
+        return StartStatus(
+            is_running, self.can_vote, self.has_failed, self.is_log_suspect, position
+        )
+
+
+class Model:
+    """Each `yield` is a point at which another member, or a fault, can run."""
+
+    def __init__(self, seed, member_count, check_count=2):
+        self.random = random.Random(seed)
+        self.quorum_size, self.check_count = member_count // 2 + 1, check_count
+        self.members, self.supervisors = {}, {}
+        # A quorum has acknowledged the entry, and the first of its members has lost it.
+        for index, name in enumerate(self.random.sample("abcde", member_count)):
+            has_entry = 0 < index < self.quorum_size
+            position = 1, self.random.randint(5, 6) if has_entry else self.random.randint(3, 4)
+            self.members[name] = Member(position, index == 0 or self.random.random() < 0.4)
+        self.leader_position = None
+
+    def exchange_statuses(self, own_name):
+        statuses = {}
+        for name, member in self.random.sample(list(self.members.items()), len(self.members)):
+            yield
+            if name != own_name and member.phase != "down":
+                statuses[name] = member.get_status()
+        yield
+        return statuses
+
+    def check_start(self, name):
+        """Like `EtcdMember._check_start_order`, with an election that no quorum has won yet."""
+        member = self.members[name]
+        statuses = yield from self.exchange_statuses(name)
+        if 1 + len(statuses) < self.quorum_size:
+            return False
+        if not has_suspect_voter([member.get_status(), *statuses.values()]):
+            return True
+        if len(self.members) - len(statuses) >= self.quorum_size:
+            return False
+        member.is_position_loaded = True
+        statuses[name] = structs.replace(member.get_status(), is_running=False)
+        return len(list_preferred_voters(name, statuses)) < self.quorum_size
+
+    def supervise_member(self, name):
+        member = self.members[name]
+        while True:
+            member.phase = "waiting"
+            for _ in range(self.check_count):
+                if not (yield from self.check_start(name)):
+                    break
+                member.phase = "starting"
+            else:
+                member.phase = "running"
+                while member.phase == "running" and not member.is_always_failing:
+                    yield
+                    member.is_position_loaded |= any(m.has_failed for m in self.members.values())
+                member.phase, member.has_failed, member.is_position_loaded = "waiting", True, False
+                yield
+                member.is_position_loaded = True
+
+    def start_node(self, name):
+        member = self.members[name]
+        member.phase, member.has_failed, member.is_position_loaded = "waiting", False, False
+        self.supervisors[name] = self.supervise_member(name)
+
+    def inject_fault(self):
+        name, member = self.random.choice(list(self.members.items()))
+        fault = self.random.choice(["exit", "pause", "crash", "power loss", "failure", "start"])
+        if fault == "exit" and member.phase == "running":
+            member.phase = "waiting"
+        elif fault == "pause":
+            member.is_paused = not member.is_paused
+        elif fault == "failure":
+            member.is_always_failing = not member.is_always_failing
+        elif fault in ("crash", "power loss") and self.random.random() < 0.3:
+            member.is_log_suspect |= fault == "power loss" and member.phase == "running"
+            member.phase = "down"
+            self.supervisors.pop(name, None)
+        elif fault == "start":
+            self.start_node(name)
+
+    def run_until_election(self, step_count, fault_probability=0.0):
+        for _ in range(step_count):
+            if self.leader_position:
+                return
+            if self.random.random() < fault_probability:
+                self.inject_fault()
+            if self.supervisors:
+                next(self.random.choice(list(self.supervisors.values())))
+            positions = sorted(
+                member.position
+                for member in self.members.values()
+                if member.phase == "running" and member.can_vote and not member.is_paused
+            )
+            if len(positions) >= self.quorum_size:
+                # The quorum with the oldest logs wins.
+                self.leader_position = positions[self.quorum_size - 1]
+
+    def run_faults(self):
+        """The etcd of each member that has the entry is paused at first."""
+        for name, member in self.members.items():
+            member.is_paused = member.position >= CONFIRMED_POSITION
+            member.is_always_failing = self.random.random() < 0.2
+            if self.random.random() < 0.8:
+                self.start_node(name)
+        self.run_until_election(self.random.choice([30, 100, 400]), fault_probability=0.1)
+
+
+@pytest.mark.parametrize("member_count", [3, 4, 5])
+def test_first_leader_has_the_confirmed_entry_and_is_elected(member_count):
+    for seed in SEEDS:
+        model = Model(seed, member_count)
+        model.run_faults()
+        # The faults end, except that the etcd of one member may fail for good.
+        failing = model.random.choice([None, *model.members.values()])
+        for name, member in model.members.items():
+            member.is_paused, member.is_always_failing = False, member is failing
+            if member.phase == "down":
+                model.start_node(name)
+        others = [member.position for member in model.members.values() if member is not failing]
+        is_log_unique = failing is not None and failing.position > max(others)
+        model.run_until_election(300 if is_log_unique else 5000)
+        if is_log_unique:
+            failing.is_always_failing = False
+            model.run_until_election(5000)
+        assert model.leader_position is not None, seed
+        assert model.leader_position >= CONFIRMED_POSITION, seed
+
+
+def test_model_loses_the_entry_without_the_second_check():
+    positions = set()
+    for seed in SEEDS:
+        model = Model(seed, 3, check_count=1)
+        model.run_faults()
+        positions.add(model.leader_position)
+    assert min(positions - {None}) < CONFIRMED_POSITION
+
+
+def test_member_that_cannot_vote_precedes_no_other():
+    statuses = {
+        "a": StartStatus(False, is_log_suspect=True, log_position=(1, 3)),
+        "b": StartStatus(False, log_position=(1, 4)),
+        "c": StartStatus(True, can_vote=False, log_position=(1, 5)),
+    }
+    assert list_preferred_voters("a", statuses) == ["b"]
+    assert list_preferred_voters("c", statuses) == ["a", "b"]
