@@ -48,7 +48,7 @@ async def create_backup(client: "OperatorClient", directory: DirectoryArgument) 
         await save_audit_log(client.get_audit_page, directory, should_repair=True)
     except (ClusterError, ProtocolError, OSError) as error:
         errors.append(f"the audit log is not saved: {error}")
-    _report_backups(backup_files, errors)
+    _report_backups(directory, backup_files, errors)
 
 
 @app.command("expire")
@@ -122,7 +122,7 @@ def salvage_backup(config_file: ConfigArgument, directory: DirectoryArgument) ->
     from rookfl.node.config import CoordinatorConfig
 
     config = read_config(config_file, CoordinatorConfig)
-    _report_backups(*asyncio.run(salvage_jobs(config, directory)))
+    _report_backups(directory, *asyncio.run(salvage_jobs(config, directory)))
 
 
 @app.command("restore")
@@ -220,8 +220,12 @@ async def restore_backup(
         )
 
 
-def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str]) -> None:
+def _report_backups(
+    directory: str, backup_files: "list[BackupFile]", errors: Sequence[str]
+) -> None:
+    from rookfl.cluster.backup.files import record_reported_manifests
     from rookfl.cluster.backup.missing_blobs import describe_blobs
+    from rookfl.system.errors import ClusterError, ObjectStoreError
 
     errors = list(errors)
     for backup_file in backup_files:
@@ -237,13 +241,24 @@ def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str]) -> 
             )
         if backup_file.missing_blobs:
             errors.append(f"{prefix} {describe_blobs(versions, backup_file.missing_blobs)}")
-        if backup_file.absent_manifests:
+        if absent_manifests := backup_file.absent_manifests:
+            # The file keeps the loss until it is printed, so an interruption cannot hide it.
+            typer.echo(
+                f"Job {job.job_id}: the backup has lost "
+                f"{describe_blobs(versions, absent_manifests)}, which the source has archived; "
+                f"copy each such file to blobs/{job.job_id} from another copy, unless another "
+                "archive has it",
+                err=True,
+            )
             errors.append(
                 f"job {job.job_id!r}: the backup is usable, but has lost "
-                f"{describe_blobs(versions, backup_file.absent_manifests)}, which the source has "
-                f"archived; copy each such file to blobs/{job.job_id} from another copy, unless "
-                "another archive has it; later backups do not report it again"
+                f"{len(absent_manifests)} archived manifest(s)"
             )
+            try:
+                record_reported_manifests(directory, backup_file)
+                errors[-1] += ", which later backups do not report again"
+            except (ClusterError, ObjectStoreError, OSError) as error:
+                errors.append(f"this report is not recorded: {error}")
         if backup_file.damaged_blobs:
             errors.append(
                 f"job {job.job_id!r}: the backup is usable, but has a damaged copy of "

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import shutil
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -20,7 +21,6 @@ from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import delete_job, run_command
 from tests.integration.coordinator.blobs import publish_versions
 from tests.integration.operators import create_named_client
@@ -160,7 +160,6 @@ async def test_absent_archived_manifests_are_named(create_cluster, transport, tm
     assert "is restored" in output and re.findall(r"manifest of version (\d+)", output) == ["4"]
 
 
-@mark_known_bug("lost-manifest-report-is-discarded")
 async def test_absent_manifest_is_named_after_an_interrupted_backup(create_job, tmp_path):
     job = await create_job(1, 1)
     records = await publish_versions(job, 6)
@@ -171,8 +170,15 @@ async def test_absent_manifest_is_named_after_an_interrupted_backup(create_job, 
     # The command can be interrupted after this step, before it has printed anything.
     assert (await back_up_job(job.operator, job.job_id, tmp_path)).absent_manifests
     backup_file = await back_up_job(job.operator, job.job_id, tmp_path)
-    with expect_bug():
-        assert backup_file.absent_manifests
+    assert backup_file.absent_manifests
+
+    interrupted_directory = shutil.copytree(tmp_path, tmp_path.with_name(f"{tmp_path.name}-copy"))
+    output = await run_command(job, "backup", "create", tmp_path, expected_code=1)
+    assert "the manifest of version 1" in output
+    await run_command(job, "backup", "create", tmp_path)
+    await delete_job(job)
+    arguments = "backup", "restore", interrupted_directory, job.job_id
+    assert "the manifest of version 1" in await run_command(job, *arguments, expected_code=1)
 
 
 async def test_trainer_checks_the_chain_of_a_private_job(create_job, tmp_path):

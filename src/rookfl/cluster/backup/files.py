@@ -31,7 +31,7 @@ class BackupFile(Struct, frozen=True):
     damaged_blobs: list[BlobId] = []
     # The archived manifests that are here, as inclusive ranges. Others may be in another archive.
     archived_ranges: list[tuple[int, int]] = []
-    # The archived manifests that the previous backup had here, and that are now absent.
+    # The archived manifests that were here and are absent, until a backup has reported them.
     absent_manifests: list[BlobId] = []
     # Of the other fields. Releases up to 0.5.0 wrote none.
     checksum: str | None = None
@@ -80,6 +80,16 @@ def write_backup_file(directory: BackupDirectory, backup_file: BackupFile) -> Ba
     name = format_backup_name(backup_file.job.job_id)
     directory.write_file(name, msgspec.json.encode(backup_file).decode())
     return backup_file
+
+
+def record_reported_manifests(directory: DirectoryAddress, reported: BackupFile) -> None:
+    """Later backups no longer name the `absent_manifests` of `reported`."""
+    directory, reported_ids = open_directory(directory), set(reported.absent_manifests)
+    with directory.hold_lock():
+        # Another backup can have replaced the file since `reported` was written.
+        saved = read_backup(directory, reported.job.job_id)
+        remaining_ids = [item for item in saved.absent_manifests if item not in reported_ids]
+        write_backup_file(directory, structs.replace(saved, absent_manifests=remaining_ids))
 
 
 def _compute_checksum(content: bytes) -> str:

@@ -143,9 +143,10 @@ def list_stored_ranges(
 def list_absent_manifests(
     saved: BackupFile, manifests: Sequence[BlobId], stored_blobs: Collection[BlobId]
 ) -> list[BlobId]:
-    """Return those of `manifests` that were intact beside `saved`, and are not stored any more."""
+    """Return those of `manifests` that the directory has lost, and no backup has reported."""
     retained_range = saved.job.first_manifest_version, saved.backup.versions[-1].version
-    ranges = retained_range, *saved.archived_ranges
+    unreported_ranges = ((item.version, item.version) for item in saved.absent_manifests)
+    ranges = retained_range, *saved.archived_ranges, *unreported_ranges
     reported_blobs = {*saved.missing_blobs, *saved.damaged_blobs}
     return [
         item
