@@ -6,7 +6,7 @@ An independent tester (a model) changed the app version or locale of a phone who
 
 **Cause.** A device that had to return to an earlier release got it under the job's newest number.
 
-**Fix.** That rule is deleted. The earlier release keeps its own number, plus the multiple of 10^10 that routes already use ([release-routing](../release-routing.md)). A phone may already hold the wrong model under a number that 0.6.0 reused, so the upgrade marks each release whose history allows that, and its phones get a new number once.
+**Fix.** That rule is deleted. The earlier release keeps its own number, plus the multiple of 10^10 that routes already use ([release-routing](../release-routing.md)). A phone may already hold the wrong model under a number that 0.6.0 reused, so the upgrade marks [each targeted release but the first](upgrade-keeps-reused-number.md), and its phones get a new number once.
 
 **Cost.** Such a phone sees numbers of eleven digits. The phones of a marked release load it once more. `test_untargeted_device_keeps_no_stored_release_with_weaker_privacy` asserted the reused number, and now asserts the new one.
 

@@ -357,6 +357,21 @@ def test_upgrade_replaces_a_model_that_a_phone_has_under_a_reused_number():
     run_steps(check_steps)
 
 
+def test_upgrade_replaces_the_model_of_a_phone_that_had_left_the_targeting():
+    async def check_steps(steps):
+        await steps.release(JOB_ID, "all")
+        await steps.set_targeting(JOB_ID, locales=["de"])
+        await steps.release(JOB_ID, "german")
+        await steps.release(JOB_ID)
+        history = (await steps.get_job(JOB_ID)).releases
+        # It had release 2, and then release 0.6.0 gave it the model of release 1 as number 3.
+        phone = Phone(JOB_ID, "phone", "de", "3.0", 3, history[0].model.digest)
+        await steps.store_format(JOB_ID, 6)
+        assert await steps.load_models(phone) == {JOB_ID}
+
+    run_steps(check_steps)
+
+
 def test_withdrawal_returns_no_phone_to_a_flagged_release():
     async def check_steps(steps):
         await steps.release(JOB_ID, "flagged")

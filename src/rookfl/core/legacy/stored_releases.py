@@ -18,12 +18,9 @@ def get_ranked_releases(job: Job) -> History:
 
 def upgrade_releases(job: Job) -> History:
     """No node of an earlier release may run afterwards, since it would give other numbers."""
-    history = get_ranked_releases(job)
     return tuple(
-        structs.replace(release, has_reused_number=True)
-        if _has_reused_number(release, history[:index])
-        else release
-        for index, release in enumerate(history)
+        structs.replace(release, has_reused_number=True) if _has_reused_number(release) else release
+        for release in get_ranked_releases(job)
     )
 
 
@@ -38,11 +35,9 @@ def _add_route(job: Job, release: Release) -> Release:
     )
 
 
-def _has_reused_number(release: Release, earlier_releases: History) -> bool:
-    """Release 0.6.0 gave this number to untargeted devices that had to return to a lower one."""
-    return not release.is_withdrawn and any(
-        item.model
-        and not release.covers_devices(item.targeting or None)
-        and (item.is_withdrawn or item.percentage < 100 or item.targeting)
-        for item in earlier_releases
-    )
+def _has_reused_number(release: Release) -> bool:
+    """Release 0.6.0 gave this number to untargeted devices that had to return to a lower one.
+
+    Any device can have left the targeting, and the history no longer has every earlier release.
+    """
+    return bool(release.targeting) and release.number > 1 and not release.is_withdrawn
