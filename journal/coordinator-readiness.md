@@ -65,3 +65,9 @@ The listing first reused the catch-up's code, which also deletes stray files, an
 - After each start the node reads the header of every model and sum, hashes the other blobs, and reads each page of version records, before it is ready. It serves meanwhile.
 - A coordinator that stays more than 5 node timeouts behind is not ready.
 - A file that is deleted or damaged under a running node is unknown until the scrub or a read reaches it. A lost job directory is found within 10 s.
+
+## The time of a rejoin
+
+A tester saw an emptied coordinator with 300 to 400 small versions take 54 to 98 s, on a shared disk. We found no stall. With 350 versions and 702 blobs on busy cores, two rejoins took 13 and 19 s.
+The blobs arrived at an even rate: the median gap was 14 ms, and the longest 145 ms. A write alone took 8 to 10 ms on that disk, for the fsyncs of the file and of four directories.
+A job's blobs are fetched one at a time, so a rejoin takes their count times that write and a round trip. Concurrent fetches would need a memory budget, and were not built.

@@ -8,6 +8,6 @@ An independent tester (a model) deleted an old model on all disks, and later sto
 
 **Fix.** A coordinator remembers a loss that all have confirmed. It still tries to fetch the blob at each scrub, and forgets the loss when a copy appears.
 
-**Cost.** The record is in memory. A coordinator that restarts during another's outage is unready until that one returns, because it may have got the blob from a restore.
+**Cost.** The record was only in memory, so [a restart forgot it](restart-forgets-confirmed-loss.md).
 
 **Test.** `test_confirmed_loss_leaves_the_survivors_of_an_outage_ready` in `tests/state_machine/test_damaged_disks.py`.

@@ -9,8 +9,11 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.node.peers.lifecycle import AwaitCatchUp
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.blobs import PAGES_VERSION
 from rookfl.storage.state import records
+from rookfl.storage.state.versions import PAGE_SIZE
 from tests.state_machine.concurrent_jobs import run_jobs, wait_for_versions
+from tests.state_machine.deletion_steps import run_command
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.scenarios import run_scenario
 
@@ -107,16 +110,31 @@ def test_emptied_disk_gets_the_model_of_a_version_without_a_record():
     run_scenario(check_cluster)
 
 
-def test_confirmed_loss_leaves_the_survivors_of_an_outage_ready():
+@pytest.mark.parametrize(
+    ("is_page_lost", "restart_count"), [(False, 0), (False, 2), (True, 0), (True, 2)]
+)
+def test_confirmed_loss_leaves_the_survivors_of_an_outage_ready(is_page_lost, restart_count):
     async def check_cluster(environment):
         *survivors, stopped = hosts = await publish_versions(environment)
         record = records.decode_record(environment.values[VERSION_KEY], VersionRecord)
+        blob_id = BlobId(JOB_ID, 1, record.model_digest)
+        if is_page_lost:
+            for index in range(PAGE_SIZE + 10):
+                await run_command(environment, "commands", "roll_back", JOB_ID, f"key-{index}", 1)
+            await asyncio.sleep(SCRUB_SECONDS)
+            [blob_id] = (key for key in stopped.disk.blobs if key.version == PAGES_VERSION)
         for host in hosts:
-            del host.disk.blobs[BlobId(JOB_ID, 1, record.model_digest)]
+            del host.disk.blobs[blob_id]
+        if is_page_lost:
+            # Only a start lists the blobs of a lost page.
+            await restart_hosts(environment, hosts)
         await asyncio.sleep(SCRUB_SECONDS)
         stopped.process.kill()
+        await restart_hosts(environment, survivors[:restart_count])
         await asyncio.sleep(SCRUB_SECONDS)
 
+        for host in survivors:
+            await host.process.spawn(host.service._recovery.check_history())
         assert not any(host.view.status.lacks_blobs for host in survivors)
 
     run_scenario(check_cluster)

@@ -66,6 +66,9 @@ class _Progress(Struct, frozen=True):
     retained: RetainedBlobs
     disk_identity: str
     artifact_digests: tuple[str, ...] = ()
+    # With these, a restart needs no answer from a coordinator that is down.
+    lost_blob_ids: frozenset[BlobId] = frozenset()
+    copied_page_indices: frozenset[int] = frozenset()
 
 
 class _Failure(Struct, frozen=True):
@@ -108,6 +111,8 @@ class BlobRecovery:
         self._failed_repairs: dict[str, tuple[BlobId, VersionRecord | None]] = {}
         # Every coordinator has confirmed that it has no intact copy of these.
         self._lost_blob_ids: set[BlobId] = set()
+        # By job salt: the lost pages whose blobs were copied from every coordinator to this disk.
+        self._copied_page_indices: dict[str, frozenset[int]] = {}
         # The start of the last pass after which no job lacked a blob.
         self._complete_at = -math.inf
         self._loop = asyncio.get_running_loop()
@@ -299,6 +304,7 @@ class BlobRecovery:
             self._disk_identity, self._view.status.accepts_work = identity, False
             self._synchronized_jobs.clear()
             self._listed_job_ids.clear()
+            self._copied_page_indices.clear()
             self._complete_at = -math.inf
             self._changed_job_ids.update(self._view.snapshot.jobs)
         self._next_disk_check_at = self._loop.time() + _DISK_CHECK_SECONDS
@@ -311,6 +317,8 @@ class BlobRecovery:
             self._listed_job_ids.discard(job.job_id)
             await self._remove_obsolete_blobs(job)
             progress = await asyncio.to_thread(self._read_progress, job)
+            self._lost_blob_ids |= progress.lost_blob_ids
+            self._copied_page_indices[job.salt] = progress.copied_page_indices
         await self._update_blobs(job, progress)
         self._synchronized_jobs[job.job_id] = job
         await self._eraser.erase_blobs(job)
@@ -348,10 +356,14 @@ class BlobRecovery:
         """Only the coordinators' directories still name them. A file's name is its digest."""
         versions = list_page_versions(job, page_index)
         request = ListBlobs(job.job_id, versions[0], versions[-1] + 1)
-        reply_count = self._replicator.count_coordinators()
+        reply_count, identity = self._replicator.count_coordinators(), self._disk_identity
+        if page_index in self._copied_page_indices.get(job.salt, ()):
+            reply_count = reply_count // 2 + 1
         for blob_id in await self._replicator.list_cluster_blobs(request, reply_count):
             if blob_id.generation == job.generation and job.has_version(blob_id.version):
                 await self._check_blob(blob_id)
+        if identity == self._disk_identity and job.salt in self._copied_page_indices:
+            self._copied_page_indices[job.salt] |= {page_index}
 
     async def _update_blobs(self, job: Job, progress: _Progress) -> None:
         """Delete and fetch the blobs that have changed between `progress` and `job`."""
@@ -379,9 +391,16 @@ class BlobRecovery:
             await self._check_blob(await self._versions.read_page_id(job, page_index))
 
     def _get_progress(self, job: Job) -> _Progress:
-        counts = job.latest.version + 1, job.version_page_count
-        digests = _list_artifact_digests(job)
-        return _Progress(job.salt_digest, *counts, job.retained, self._disk_identity, digests)
+        return _Progress(
+            job.salt_digest,
+            job.latest.version + 1,
+            job.version_page_count,
+            job.retained,
+            self._disk_identity,
+            _list_artifact_digests(job),
+            frozenset(item for item in self._lost_blob_ids if item.job_id == job.job_id),
+            self._copied_page_indices.get(job.salt, frozenset()),
+        )
 
     def _read_progress(self, job: Job) -> _Progress:
         """Blocks. A copy of a running node's disk can have a file that is ahead of its blobs."""
