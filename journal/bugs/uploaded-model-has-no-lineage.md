@@ -10,7 +10,7 @@ After a private round, `privacy report` stated a guarantee, and assumed that the
 **Cause.** An uploaded file had no provenance ([release-provenance.md](../release-provenance.md)).
 
 **Fix.** A new job searches the version records of the jobs whose models have the file's size, and takes the provenance of the version with its digest.
-It reads only the pages that have a retained model. A version 0 has precedence, so that jobs from one file can still release each other's models.
+It reads only the pages that have a retained model. Of the matches [that have a lineage](old-upload-hides-lineage.md), a version 0 has precedence, so that jobs from one file can still release each other's models.
 
 **Open.** The file is not recognized if its job was deleted, if its page has no retained model, or if it was changed.
 

@@ -19,7 +19,7 @@ async def find_upload_provenance(
     digest = await asyncio.to_thread(compute_digest, content)
     # An export lacks the controls of its version.
     tensor_digest = await asyncio.to_thread(compute_tensor_digest, content) or digest
-    matches: list[tuple[bool, str, Provenance]] = []
+    matches: list[tuple[bool, bool, str, Provenance]] = []
 
     async def search_job(job: Job) -> None:
         for page_index in _list_searched_pages(job):
@@ -31,7 +31,8 @@ async def find_upload_provenance(
                     # A rollback repeats a model, which only its first version has trained.
                     if record.model_digest == digest or record.tensor_digest == tensor_digest:
                         provenance = await read_provenance(versions, jobs, job, record)
-                        matches.append((record.version > 0, job.job_id, provenance))
+                        rank = provenance == Provenance(), record.version > 0, job.job_id
+                        matches.append((*rank, provenance))
                         return
             except RefusalError as error:
                 # One job's lost page must not prevent the creation of another.
@@ -45,7 +46,8 @@ async def find_upload_provenance(
     )
     await asyncio.gather(*map(search_job, candidates))
     # Jobs that start from one file get one lineage, so that each can release the others' models.
-    return min(matches)[2] if matches else Provenance()
+    # A job without a lineage may have started from the file before it could be recognized.
+    return min(matches)[3] if matches else Provenance()
 
 
 def _list_searched_pages(job: Job) -> list[int]:

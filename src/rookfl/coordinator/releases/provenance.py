@@ -30,6 +30,10 @@ async def find_privacy_conflict(
     provenance = await read_provenance(versions, jobs, source, record)
     initial = await _read_initial_provenance(versions, jobs, job)
     cause = find_weaker_privacy(provenance, job.config, initial)
+    if cause and initial == Provenance() and await _has_same_initial_model(versions, job, source):
+        # Release 0.6.0 recorded no lineage for an uploaded file.
+        initial = await _read_initial_provenance(versions, jobs, source)
+        cause = find_weaker_privacy(provenance, job.config, initial)
     return cause and f"job {job.job_id!r} has {cause}"
 
 
@@ -42,6 +46,14 @@ def find_targeting_conflict(job: Job, source: Job) -> str | None:
         f"{job.job_id!r} has further devices; create the release in {source.job_id!r}, or change "
         "either job's targeting"
     )
+
+
+async def _has_same_initial_model(versions: VersionIndex, job: Job, source: Job) -> bool:
+    """Return False without a read if `source` has no lineage, which `job` could lack."""
+    if source.provenance in (None, Provenance()):
+        return False
+    records = [await versions.read_version(item, 0) for item in (job, source)]
+    return records[0].model_digest == records[1].model_digest
 
 
 async def _read_initial_provenance(

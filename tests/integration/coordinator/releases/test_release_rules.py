@@ -16,7 +16,7 @@ from rookfl.cluster.backup.files import write_backup_file
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.config import SourceConfig, TargetingConfig
-from rookfl.core.records.provenance import TrainedModel
+from rookfl.core.records.provenance import Provenance, TrainedModel
 from rookfl.core.records.releases import Release, ReleasedModel
 from rookfl.core.rounds.guard import flag_versions
 from rookfl.core.settings.privacy import PrivacyConfig
@@ -387,6 +387,18 @@ async def test_private_job_serves_no_upload_of_a_non_private_version(create_job)
     await delete_job(plain)
     second_copy = await create_job(1, 1, content, **create_privacy())
     assert (await release_model(copy, second_copy, 0)).provenance.last_non_private.version == 1
+
+
+async def test_upload_without_a_lineage_does_not_hide_the_original(create_job):
+    plain, content = await export_trained_model(create_job)
+    old_copy = await create_job(1, 1, content, **create_privacy())
+    # As release 0.6.0 has created it.
+    await change_record(old_copy, lambda job: structs.replace(job, provenance=Provenance()))
+    private, copy = [await create_job(1, 1, *x, **create_privacy()) for x in ((), (content,))]
+    with pytest.raises(RefusalError, match=f"version 1 of job '{plain.job_id}' was trained"):
+        await release_model(private, copy, 0)
+    # Both jobs start from that model, so the release adds no unprotected data.
+    assert (await release_model(old_copy, copy, 0)).provenance.last_non_private.version == 1
 
 
 async def test_private_job_serves_no_export_without_its_controls(create_job):
