@@ -7,8 +7,7 @@ from typing import NamedTuple
 from rookfl.core.config import JobConfig
 from rookfl.core.quality import checks
 from rookfl.core.quality.paired_scores import (
-    DeviceReport,
-    compare_scores,
+    create_report,
     list_device_groups,
     sum_reports,
 )
@@ -82,5 +81,5 @@ class GuardedJob:
             versions = state.check.candidate_version, checks.get_reference_version(state, groups)
             assert all(map(self.job.retained.has_model, versions))
             scores = [device.score(version) for version in versions]
-            self._reports.append(DeviceReport(groups, compare_scores(config, scores)))
+            self._reports.append(create_report(config, groups, scores))
             self.scorer_count += 1

@@ -15,7 +15,7 @@ from rookfl.aggregator.urls import format_node_update_url
 from rookfl.auth.tickets import ScoringClaims, Ticket, sign_ticket
 from rookfl.core.devices.selection import format_stratum, hash_device
 from rookfl.core.quality import checks
-from rookfl.core.quality.paired_scores import DeviceReport, compare_scores, list_device_groups
+from rookfl.core.quality.paired_scores import DeviceReport, create_report, list_device_groups
 from rookfl.core.records.guard import Check
 from rookfl.core.rounds.jobs import Job
 from rookfl.http_server.bodies import read_body
@@ -144,7 +144,7 @@ class ScoringService:
         scores = parse_scores(2, upload.update_id, body)
         job, claims = await self._read_checked_job(ticket)
         receipt = Receipt(job.job_id, ticket.round_id, ticket.pseudonym, SCORES_UPDATE_ID, 1)
-        report = DeviceReport(claims.groups, compare_scores(job.config, scores))
+        report = create_report(job.config, claims.groups, scores)
         if isinstance(outcome := self._add_report(job, claims, report, receipt), Aborted):
             raise outcome.create_error()
         return outcome

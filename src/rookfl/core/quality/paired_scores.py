@@ -74,11 +74,15 @@ class ScoreCounts(NamedTuple):
         )
 
 
+# The fields of `ScoreCounts` but the noise. A leader of release 0.6.0 decodes no further one.
+_ReportedCounts = tuple[int, int, int, int, int, int, float, float]
+
+
 class DeviceReport(Struct, frozen=True, array_like=True):
     # From `list_device_groups`.
     groups: tuple[str, ...]
     # By metric. None while the device is scoring, and empty if it has given up.
-    counts: dict[str, ScoreCounts] | None = None
+    counts: dict[str, _ReportedCounts] | None = None
 
 
 # By group, then by metric.
@@ -133,12 +137,18 @@ def compare_scores(config: JobConfig, scores: DeviceScores) -> dict[str, ScoreCo
     return counts
 
 
+def create_report(config: JobConfig, groups: tuple[str, ...], scores: DeviceScores) -> DeviceReport:
+    counts = compare_scores(config, scores)
+    return DeviceReport(groups, {name: item[:-1] for name, item in counts.items()})
+
+
 def sum_reports(config: JobConfig, reports: Iterable[DeviceReport]) -> GroupCounts:
     pending = dict.fromkeys(config.metric_signs, ScoreCounts(pending_count=1))
     sums: GroupCounts = defaultdict(dict)
     for report in reports:
+        counts = {name: ScoreCounts(*fields) for name, fields in (report.counts or {}).items()}
         for group in report.groups:
-            _add_counts(sums[group], pending if report.counts is None else report.counts)
+            _add_counts(sums[group], pending if report.counts is None else counts)
     return dict(sums)
 
 
