@@ -14,7 +14,7 @@ from rookfl.core.settings.targeting import (
     TargetingConfig,
     are_disjoint,
     covers_route,
-    get_route_specificity,
+    is_more_specific,
     is_routed,
     matches_profile,
 )
@@ -78,11 +78,7 @@ def is_omitted(
     return any(
         item.route.entry_job == route.entry_job
         and item.has_device(device_id, profile)
-        and (
-            route.locales is None
-            or get_route_specificity(item.route, profile.locale)
-            > get_route_specificity(route, profile.locale)
-        )
+        and (route.locales is None or is_more_specific(item.route, route, profile.locale))
         for item in omissions
     )
 

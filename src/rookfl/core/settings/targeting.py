@@ -127,6 +127,10 @@ def get_route_specificity(route: TargetingConfig, locale: str) -> int:
     return max(map(get_specificity, ranges), default=-1)
 
 
+def is_more_specific(route: TargetingConfig, other: TargetingConfig, locale: str) -> bool:
+    return get_route_specificity(route, locale) > get_route_specificity(other, locale)
+
+
 def get_conditions(targeting: TargetingConfig | None) -> TargetingConfig | None:
     """Return the keys that describe devices, if any is set. An arm is a random sample of those."""
     conditions = targeting and structs.replace(targeting, entry_job=None, experiment=None, arm=None)
