@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import subprocess
+from pathlib import Path
 
 import aiohttp
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from rookfl.client.operator import OperatorClient
 from rookfl.cluster.local import LocalCluster
 from testkit.jobs import Job, create_config, encode_values, send_request
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, poll_until, wait_until
 from tests.integration.node.observation import (
     change_node_files,
@@ -174,6 +176,47 @@ async def test_job_is_blocked_before_the_disks_fill_and_a_policy_resumes_it(
         await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
         training.cancel()
         assert set((await job.wait_for_values(version))["a"]) == {1 + version}
+
+
+@mark_known_bug("two-full-disks-stop-reads")
+async def test_job_is_read_while_another_program_has_filled_two_disks(stopped_cluster, transport):
+    cluster, names = stopped_cluster, stopped_cluster.coordinator_names[:2]
+    change_node_files(cluster, cluster.coordinator_names, min_free_disk_bytes=2**25)
+    for name in names:
+        mount_small_disk(cluster, name, 190 * 2**20)
+    with cluster:
+        job = Job(cluster, transport)
+        await job.create(create_config(1, 1))
+        paths = [
+            Path(f"/proc/{cluster.get_process_ids()[name]}/root")
+            / cluster.read_node_config(name).data_directory.relative_to("/")
+            / "filler"
+            for name in names
+        ]
+
+        def fill_disks():
+            """A node frees a block whenever it replaces a file."""
+            for path in paths:
+                with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
+                    while file.write(bytes(2**20)):
+                        pass
+
+        # The cluster's own heartbeats grow the database too, but only by a page at a time.
+        endpoint = cluster.read_node_config(cluster.coordinator_names[2]).etcd_endpoints[0]
+        await asyncio.to_thread(fill_disks)
+        async with aiohttp.ClientSession(endpoint) as session:
+            await session.post("/v3/kv/put", json={"key": "AAAA", "value": "AAAA" * 2**17})
+
+        def has_etcd_exited():
+            fill_disks()
+            return all("exited with code" in read_log(cluster, name) for name in names)
+
+        with contextlib.suppress(TimeoutError):
+            await wait_until(has_etcd_exited, timeout_seconds=60)
+        url = f"{cluster.operator_urls[2]}/v1/jobs/{job.job_id}"
+        reply = await send_request(transport, "GET", url, cluster.operator_token, None, None, False)
+        with expect_bug():
+            assert reply.status == 200
 
 
 async def test_nodes_short_of_disk_say_so_and_get_no_work(stopped_cluster, transport):
