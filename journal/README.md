@@ -243,18 +243,17 @@ One entry per design decision. An entry names modules and figures as they were w
 - [int8-copy-biases-converged-model](bugs/int8-copy-biases-converged-model.md): The int8 copy biases a converged regression
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
-- [lost-manifest-report-is-discarded](bugs/lost-manifest-report-is-discarded.md): `backup create` can discard its only report of a lost archived manifest
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [random-model-without-correct-guess-starts-slowly](bugs/random-model-without-correct-guess-starts-slowly.md): A random model whose first round has no correct guess starts about ten rounds late
 - [recovered-holder-is-omitted-from-retries](bugs/recovered-holder-is-omitted-from-retries.md): After a key holder's disk is replaced, retries of that version tolerate no further restart
-- [restarted-etcd-votes-without-priority](bugs/restarted-etcd-votes-without-priority.md): A reverted member loses a confirmed write if the lagging member's etcd has exited once
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [secure-metrics-cap-example-counts](bugs/secure-metrics-cap-example-counts.md): A secure job's metric means count at most `max_example_count` examples per device
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [silent-dropouts-cost-a-deadline](bugs/silent-dropouts-cost-a-deadline.md): A round that silent dropouts leave below its quorum waits for its whole deadline
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
+- [two-full-disks-stop-reads](bugs/two-full-disks-stop-reads.md): Reads stop while another program has filled the disks of two coordinators of three
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
 - [uploaded-model-has-no-lineage](bugs/uploaded-model-has-no-lineage.md): A private job releases a non-private model that was exported and uploaded
 
@@ -433,6 +432,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fleet-sample-misjudges-its-coverage](bugs/fleet-sample-misjudges-its-coverage.md): The fleet sample misses a short run of an aggregator, and names too short a wait
 - [flipped-bit-deletes-model](bugs/flipped-bit-deletes-model.md): One flipped bit on one disk made every coordinator delete a published model
 - [flower-fit-receives-evaluated-arrays](bugs/flower-fit-receives-evaluated-arrays.md): A Flower client's `fit` received the arrays that its `evaluate` had changed
+- [format-6-copy-lacks-layer-record](bugs/format-6-copy-lacks-layer-record.md): A job that 0.6.0 created from a new Keras file trained swapped layers
 - [four-members-lose-job-while-one-is-down](bugs/four-members-lose-job-while-one-is-down.md): With two equally damaged etcd members of four, one crash hid a job
 - [frozen-copy-makes-tied-weight-drift](bugs/frozen-copy-makes-tied-weight-drift.md): A tied embedding drifted if only its output layer was frozen
 - [frozen-disk-stalls-all-jobs](bugs/frozen-disk-stalls-all-jobs.md): A hung disk on the leader stopped all publishing
@@ -446,6 +446,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [gate-omits-part-of-fleet](bugs/gate-omits-part-of-fleet.md): A gate passes although no evaluation can invite a part of the fleet
 - [gate-passes-without-evidence](bugs/gate-passes-without-evidence.md): A gate passes a group for which it has no evidence
 - [gate-refuses-mixed-routes](bugs/gate-refuses-mixed-routes.md): A gate refuses a better model because it samples routes at different rates
+- [gate-refuses-share-above-group](bugs/gate-refuses-share-above-group.md): `--min-locale-share` above a group's share still tested that group
 - [gate-refuses-undersampled-entry-job](bugs/gate-refuses-undersampled-entry-job.md): A gate refuses because an entry job's small arm undersamples its own devices
 - [gate-reuses-comparison-of-other-devices](bugs/gate-reuses-comparison-of-other-devices.md): A gate reused a comparison from before a change of its recipients
 - [gate-skips-group-outside-metric-range](bugs/gate-skips-group-outside-metric-range.md): A gate passes a large group that has no valid value
@@ -540,6 +541,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
 - [lost-holder-disks-end-participation-limit](bugs/lost-holder-disks-end-participation-limit.md): Successive disk losses of key holders ended a private job's participation limit
 - [lost-last-sum-blocks-private-job](bugs/lost-last-sum-blocks-private-job.md): A private job whose last sum was lost never finished
+- [lost-manifest-report-is-discarded](bugs/lost-manifest-report-is-discarded.md): `backup create` could discard its only report of a lost archived manifest
 - [lost-model-blocks-unrelated-rollout](bugs/lost-model-blocks-unrelated-rollout.md): One job's lost flagged model failed the rollouts of an unrelated job
 - [lost-page-hides-flagged-extension](bugs/lost-page-hides-flagged-extension.md): A lost page let a restore serve a copy of a flagged extension
 - [lost-page-of-other-job-prevents-restore](bugs/lost-page-of-other-job-prevents-restore.md): A lost page of one job's version records prevented the restore of another job
@@ -580,6 +582,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [old-host-confirms-versions](bugs/old-host-confirms-versions.md): The old host of a moved coordinator confirmed versions
 - [old-host-starts-during-outage](bugs/old-host-starts-during-outage.md): With an external etcd, an old host that started while all coordinators were down excluded them
 - [old-progress-covers-undecodable-job](bugs/old-progress-covers-undecodable-job.md): An old progress file made a coordinator ready without an undecodable job's later blobs
+- [old-upload-hides-lineage](bugs/old-upload-hides-lineage.md): A job that 0.6.0 created from an export hid the model's lineage from later uploads
 - [older-copy-erases-repeated-release](bugs/older-copy-erases-repeated-release.md): A job from an older copy erased a release that had been withdrawn and created again
 - [older-copy-erases-route-and-rollout](bugs/older-copy-erases-route-and-rollout.md): A job from an older copy erased a release for another locale, and a completed rollout
 - [older-overlapping-backup-wins](bugs/older-overlapping-backup-wins.md): Of two overlapping backups, the older replaced the newer
@@ -664,7 +667,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [required-secure-aggregation-refuses-file-evaluation](bugs/required-secure-aggregation-refuses-file-evaluation.md): With `require_secure_aggregation`, no model file could be evaluated
 - [resaved-extension-of-upload-loses-flag](bugs/resaved-extension-of-upload-loses-flag.md): An upload's extension loses its flag if it is saved without metadata
 - [resource-limit-wipes-intact-member](bugs/resource-limit-wipes-intact-member.md): A limit on memory or file size wipes an intact etcd member
+- [restart-forgets-confirmed-loss](bugs/restart-forgets-confirmed-loss.md): A coordinator that restarts during an outage stays unready if a blob is lost everywhere
 - [restart-hides-sleeping-devices-from-gate](bugs/restart-hides-sleeping-devices-from-gate.md): An aggregator's restart hides sleeping devices from a gate
+- [restarted-etcd-votes-without-priority](bugs/restarted-etcd-votes-without-priority.md): A reverted member loses a confirmed write if the lagging member's etcd has exited once
 - [restore-commits-lost-uploads](bugs/restore-commits-lost-uploads.md): A restore succeeded although its uploads were lost meanwhile
 - [restore-drops-oldest-releases](bugs/restore-drops-oldest-releases.md): A restore of a job with 16 releases dropped the oldest
 - [restore-during-upgrade-serves-withdrawn-release](bugs/restore-during-upgrade-serves-withdrawn-release.md): A coordinator of 0.4.0 ignored `--serve-release`
@@ -802,6 +807,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [three-sums-of-one-model](bugs/three-sums-of-one-model.md): Three secure sums of one model isolated a device
 - [tied-embeddings-diverge](bugs/tied-embeddings-diverge.md): A model with both names of a tied embedding hardly learned in a private or secure job
 - [tied-lora-breaks-private-job](bugs/tied-lora-breaks-private-job.md): LoRA with `ensure_weight_tying` learned a quarter as much in a private job
+- [timeout-discards-supervisor-cancellation](bugs/timeout-discards-supervisor-cancellation.md): A coordinator never restarts etcd, or never stops, if a call times out at that moment
 - [tiny-locale-pauses-healthy-job](bugs/tiny-locale-pauses-healthy-job.md): A locale with a few reports makes the guard pause a healthy job
 - [trained-model-gets-coarse-first-copy](bugs/trained-model-gets-coarse-first-copy.md): A trained version 0 was taken for a random one, and rounded coarsely
 - [trained-tensor-freezes](bugs/trained-tensor-freezes.md): A trained tensor became frozen once a value resembled a mask
@@ -833,6 +839,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [update-config-resets-non-finite-value](bugs/update-config-resets-non-finite-value.md): `update_config` with infinity or NaN reset the setting
 - [update-unsets-fine-tune](bugs/update-unsets-fine-tune.md): `job update` removed a private job's required `fine_tune`
 - [upgrade-blocks-secure-average](bugs/upgrade-blocks-secure-average.md): The upgrade blocked a secure job with a fixed clip norm
+- [upgrade-disables-guard](bugs/upgrade-disables-guard.md): A rolling upgrade turned the regression guard off
+- [upgrade-keeps-reused-number](bugs/upgrade-keeps-reused-number.md): The upgrade left a phone with a wrong model under a number that 0.6.0 had reused
 - [upgrade-rejects-updates-with-controls](bugs/upgrade-rejects-updates-with-controls.md): After the upgrade, a job with control variates rejected every honest update of one round
 - [upgraded-job-differs-from-request](bugs/upgraded-job-differs-from-request.md): An upgraded job no longer equals the request that created it
 - [upgraded-private-job-divides-mean-by-slices](bugs/upgraded-private-job-divides-mean-by-slices.md): A private secure job from 0.5.0 divides its mean by `slice_count`

@@ -39,13 +39,11 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 
 | Area | Lead |
 |---|---|
-| Storage | A coordinator took 54 to 98 s to rejoin. |
 | Leadership | Placement stops while the cluster's leader is alive but unready. An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
 | Rounds | A secure round reopens only for its quorum. |
 | Tensors | Constant buffers drift in a secure job. The roles of `get_extra_state` values and of quantized Keras weights are unchecked. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. |
 | Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. With more than four derivations, a step holds its slot while it fetches its parent. |
-| Exit marker | An empty marker counts as locked. An etcd that is killed again and again for its memory keeps its priority, so another member may wait for it. |
 | Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |
 
 These leads were examined later.
