@@ -21,8 +21,8 @@ def read_unlisted_manifests(
         elif content.startswith(b'{"format'):
             try:
                 yield blob_id, decode_manifest(content)
-            except (ValueError, KeyError, TypeError):
-                # An artifact can be any JSON.
+            except Exception:
+                # An artifact can be any JSON, and the migrations assume a manifest's structure.
                 if blob_id.version != ARTIFACT_VERSION:
                     raise
 
