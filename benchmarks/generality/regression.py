@@ -2,6 +2,7 @@
 
 import csv
 import fnmatch
+import gc
 import time
 from concurrent.futures import as_completed
 from pathlib import Path
@@ -12,6 +13,7 @@ import numpy as np
 import typer
 
 from benchmarks.generality.cases import generate_cases, omit_link_classes
+from benchmarks.generality.centralized import compute_baseline, prepare_case
 from benchmarks.generality.runs import Run, run_arm
 from testkit.workers import create_worker_pool
 
@@ -23,13 +25,21 @@ _ROUND_COUNT = 180
 
 class Result(msgspec.Struct):
     run: Run
+    # The accuracy of centralized training on the pooled text.
+    baseline: float
     cpu_seconds: float
 
 
 def measure_case(seed, name, output_file):
     [case] = [item for item in omit_link_classes(generate_cases(seed, ["*"])) if item.name == name]
     start = time.process_time()
-    result = Result(run_arm(case, round_count=_ROUND_COUNT), time.process_time() - start)
+    prepare_case(case)
+    # Scans of the modules and the dataset would take a tenth of the run.
+    gc.collect()
+    gc.freeze()
+    gc.set_threshold(100_000)
+    run = run_arm(case, round_count=_ROUND_COUNT)
+    result = Result(run, compute_baseline(case, ("pooled",))["test"], time.process_time() - start)
     temporary_file = output_file.with_suffix(".tmp")
     temporary_file.write_bytes(msgspec.json.encode(result))
     temporary_file.replace(output_file)
@@ -63,12 +73,13 @@ def run_benchmark(
         for future in as_completed(futures):
             future.result()
     changes = []
-    print("seed\tcase\td4def0b\tformat_6\tchange\tworst_dialect\tcpu_seconds")
+    print("seed\tcase\td4def0b\taccuracy\tchange\tworst_dialect\tgap\tcpu_seconds")
     for key in keys:
         row, result = rows[key], msgspec.json.decode(files[key].read_bytes(), type=Result)
         run = result.run
         changes.append(run.accuracy - float(row["d4def0b"]))
         figures = f"{run.accuracy:.2f}\t{changes[-1]:+.2f}\t{min(run.dialect_accuracies):.2f}"
+        figures += f"\t{result.baseline - run.accuracy:.2f}"
         print(
             row["seed"], row["case"], row["d4def0b"], figures, round(result.cpu_seconds), sep="\t"
         )
