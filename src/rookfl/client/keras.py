@@ -60,8 +60,9 @@ def _infer_roles(weights: dict[str, _Weight]) -> Roles:
     roles: Roles = {}
     for name, (variable, layer, is_buffer) in weights.items():
         if variable.trainable:
-            roles[name] = "trained"
-        elif layer.trainable and is_buffer:
+            # The optimizer overwrites the scales of a float8 layer with their measured values.
+            roles[name] = "averaged" if variable.overwrite_with_gradient else "trained"
+        elif layer.trainable and is_buffer and not layer._is_quantized:
             roles[name] = infer_buffer_role(name, _convert_to_array(variable))
         else:
             roles[name] = "frozen"

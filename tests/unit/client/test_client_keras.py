@@ -264,3 +264,34 @@ def test_stored_names_by_order_still_load(keras, adapter):
     adapter.load_weights(network, model := decode_quantized(encode_tensors(model)))
     assert network.layers[0].dense.get_weights()[0].min() == 1
     assert adapter.create_result(network, model, 1).tensors.keys() == model.keys()
+
+
+def create_quantized_network(keras, mode):
+    layers = keras.layers.Dense(4), keras.layers.BatchNormalization()
+    network = keras.Sequential([keras.Input([8]), *layers])
+    network.layers[0].quantize(mode)
+    return network
+
+
+def select_names(roles, role):
+    return {name.rpartition("/")[2] for name in roles if roles[name] == role}
+
+
+@pytest.mark.parametrize("mode", ["int8", "int4"])
+def test_quantized_base_of_an_adapter_is_frozen(keras, adapter, export_weights, mode):
+    network = create_quantized_network(keras, mode)
+    network.layers[0].enable_lora(2)
+    roles = adapter.get_roles(network)
+    assert {"kernel", "kernel_scale"} <= select_names(roles, "frozen")
+    assert select_names(roles, "averaged") == {"moving_mean", "moving_variance"}
+    model = export_weights(network, include_frozen=False)
+    assert {name for name in model if "kernel" in name} == {
+        f"dense/lora_kernel_{side}" for side in "ab"
+    }
+    adapter.load_weights(network, model)
+
+
+def test_scales_of_a_float8_layer_are_averaged(keras, adapter):
+    roles = adapter.get_roles(create_quantized_network(keras, "float8"))
+    assert select_names(roles, "trained") == {"kernel", "bias", "gamma", "beta"}
+    assert {"kernel_scale", "inputs_amax_history"} < select_names(roles, "averaged")

@@ -246,3 +246,28 @@ async def test_rebuilt_result_keeps_the_base_of_a_tied_weight(is_delta):
         create_update(train(model, {}), model, assignment),
     ):
         assert decode_quantized(update.content) == {"w": 5 + 2 / 2 - 1}
+
+
+class TemperatureLayer(nn.Linear):
+    def __init__(self, temperature):
+        super().__init__(2, 2)
+        self.temperature = temperature
+
+    def get_extra_state(self):
+        return torch.tensor([self.temperature])
+
+    def set_extra_state(self, state):
+        self.temperature = state.item()
+
+
+@pytest.mark.parametrize("ignore_missing", [False, True])
+@pytest.mark.parametrize("wrap", [lambda layer: layer, nn.Sequential], ids=["root", "nested"])
+def test_extra_state_is_loaded_and_averaged(tmp_path, wrap, ignore_missing):
+    save_module(wrap(TemperatureLayer(3.0)), tmp_path / "model")
+    model = import_model((tmp_path / "model").read_bytes())
+    [name] = [name for name in model if name.endswith("_extra_state")]
+    module = wrap(layer := TemperatureLayer(1.0))
+    load_module(module, model, ignore_missing=ignore_missing)
+    assert (layer.temperature, get_roles(module)[name]) == (3.0, "averaged")
+    layer.temperature += 0.5
+    assert create_result(module, model, 1).tensors[name].tolist() == [0.5]

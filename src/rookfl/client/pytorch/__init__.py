@@ -20,6 +20,8 @@ from rookfl.tensors import Metadata, Tensors, encode_tensors
 from rookfl.tensors.control_variates import split_controls
 from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role, is_statistic
 
+_State = dict[str, torch.Tensor]
+
 _PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
 
 # Holds the `names` and the ignored tensors of the last `load_module`. Each submodule has the
@@ -112,9 +114,11 @@ def load_module(
     options: dict[str, Any] = {"names": dict(names or {})}
     for submodule in module.modules():
         vars(submodule)[_OPTIONS_ATTRIBUTE] = options
-    targets = _match_tensors(module, model)
+    # `get_extra_state` can return another tensor in each call.
+    state = _get_state(module)
+    targets = _match_tensors(module, state, model)
     problems = []
-    if not ignore_missing and (missing_names := _list_missing_names(module, targets)):
+    if not ignore_missing and (missing_names := _list_missing_names(module, state, targets)):
         problems.append(
             f"lacks the module's tensors {_formatter.repr(missing_names)} "
             "(pass ignore_missing=True to keep them on the device)"
@@ -138,6 +142,16 @@ def load_module(
     for name in dict.fromkeys(_select_loaded_names(targets).values()):
         targets[name].detach().copy_(torch.tensor(model[name]))
         discard_term(targets[name])
+    _set_extra_states(module, state, targets)
+
+
+def _set_extra_states(module: torch.nn.Module, state: _State, targets: _State) -> None:
+    loaded_ids = set(map(id, targets.values()))
+    for prefix, submodule in module.named_modules():
+        tensor = state.get(f"{prefix}._extra_state".removeprefix("."))
+        has_setter = type(submodule).set_extra_state is not torch.nn.Module.set_extra_state
+        if has_setter and id(tensor) in loaded_ids:
+            submodule.set_extra_state(tensor)
 
 
 def add_proximal_gradient(module: torch.nn.Module, model: Tensors, proximal_mu: float) -> None:
@@ -145,7 +159,7 @@ def add_proximal_gradient(module: torch.nn.Module, model: Tensors, proximal_mu: 
 
     Call it at least once before each step. It leaves `.grad` unchanged.
     """
-    targets = _match_tensors(module, model)
+    targets = _match_tensors(module, _get_state(module), model)
     # A file that stores both names of a tied weight must not double its term.
     for name in dict.fromkeys(_select_loaded_names(targets).values()):
         parameter = targets[name]
@@ -158,7 +172,7 @@ def create_result(
     module: torch.nn.Module, model: Tensors, example_count: int, metrics: Metrics | None = None
 ) -> TrainingResult:
     """Return the change of `module` since `load_module(module, model)`."""
-    targets = _match_tensors(module, model)
+    targets = _match_tensors(module, _get_state(module), model)
     ignored_names = set(_get_load_options(module).get("ignored_names", ()))
     if lost_names := [n for n in _list_unknown_names(model, targets) if n not in ignored_names]:
         raise ValueError(
@@ -197,9 +211,9 @@ def _compute_delta(name: str, tensor: torch.Tensor, base_array: NDArray[Any]) ->
     return subtract_tensor(_convert_to_array(tensor), _convert_to_array(base))
 
 
-def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.Tensor]:
+def _match_tensors(module: torch.nn.Module, state: _State, model: Tensors) -> _State:
     """Return the module's tensors in its order, under the names that they have in `model`."""
-    state, renamings = _get_state(module), _get_load_options(module).get("names", {})
+    renamings = _get_load_options(module).get("names", {})
     model_names = {renamings.get(name, name): name for name in model}
     matches = match_names(model_names, state, _get_adapter_name(module))
     indices = {name: index for index, name in enumerate(state)}
@@ -239,9 +253,9 @@ def _get_adapter_name(module: torch.nn.Module) -> str:
     return "default"
 
 
-def _list_missing_names(module: torch.nn.Module, targets: dict[str, torch.Tensor]) -> list[str]:
+def _list_missing_names(module: torch.nn.Module, state: _State, targets: _State) -> list[str]:
     loaded_ids = set(map(id, targets.values()))
-    owners = find_owners(state := _get_state(module))
+    owners = find_owners(state)
     loaded_owners = {
         owner
         for name, owner in owners.items()
