@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from rookfl.core.legacy import format_6
+from rookfl.core.legacy.optimizers.class_priors import estimate_log_priors
 from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.adaptive import AdaptiveOptimizer
 from rookfl.core.optimizers.dispatch import create_optimizer
@@ -38,6 +39,55 @@ def test_first_step_of_format_6_fits_the_frequencies(update_count, max_loss):
         inputs
     )
     assert compute_excess_loss(step) < max_loss < compute_excess_loss(model["bias"]) / 2
+
+
+def test_masked_class_keeps_its_bias():
+    model = {"bias": np.zeros(CLASS_COUNT + 1, np.float32)}
+    delta = np.append(draw_delta(ZIPF_FREQUENCIES, 48_000), 0)
+    inputs = StepInput(model, delta, {}, 1, 3000.0, 0.2, CHANCE_METRICS)
+    step, _ = format_6.AdaptiveOptimizer(AdaptiveConfig()).compute_step(inputs)
+    assert compute_excess_loss(step[:-1]) < 0.05
+    assert step[-1] == 0
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_other_vectors_have_no_priors(seed):
+    generator, uniform = np.random.default_rng(seed), np.full(CLASS_COUNT, 1 / CLASS_COUNT)
+    heavy_tailed = generator.standard_t(3, CLASS_COUNT)
+    deltas = [
+        draw_delta(uniform, 100, seed),
+        draw_delta(uniform, 50_000, seed),
+        heavy_tailed - heavy_tailed.mean(),
+        generator.lognormal(0, 2, CLASS_COUNT) - 0.5,
+        np.zeros(CLASS_COUNT),
+        np.ones(1),
+    ]
+    for delta in deltas:
+        assert estimate_log_priors(delta[:, None], 3000.0) is None
+
+
+@pytest.mark.parametrize(("metrics", "exponent"), [({}, 0), (CHANCE_METRICS, 1 / 4)])
+def test_step_of_a_vector_follows_a_power_of_its_delta(metrics, exponent):
+    """Normalization with the exponent 1 or 3/4 leaves this power of each large delta."""
+    delta = np.geomspace(0.01, 0.1, 64) * np.resize([1, -1], 64)
+    inputs = StepInput({"bias": 10 * np.float32(delta)}, delta, {}, 1, 3000.0, 0.5, metrics)
+    step, _ = create_optimizer(AdaptiveConfig()).compute_step(inputs)
+    factors = step / (np.sign(delta) * np.abs(delta) ** exponent)
+    assert 0 < 0.98 * factors.max() < factors.min()
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_small_delta_of_a_vector_is_not_amplified_by_a_random_start(seed):
+    """A vector needs no limit on amplification, unlike the rows of a decorrelated matrix."""
+    delta = 1e-4 * np.random.default_rng(seed).standard_cauchy(CLASS_COUNT)
+    model, steps = {"bias": np.float32(10 * np.sign(delta))}, []
+    for metrics in ({}, CHANCE_METRICS):
+        inputs = StepInput(model, delta, {}, 1, 3000.0, 0.5, metrics)
+        step, _ = create_optimizer(AdaptiveConfig()).compute_step(inputs)
+        steps.append(np.abs(step) / np.linalg.norm(step))
+    is_small = np.abs(delta) < 0.01 * np.sqrt(np.mean(delta**2))
+    assert is_small.sum() > 100
+    assert (steps[1] < steps[0])[is_small].all()
 
 
 # By update count and factor. The loss starts at 2.54, and ends less than 0.05 below each limit.
