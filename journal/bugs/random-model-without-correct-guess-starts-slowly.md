@@ -24,6 +24,22 @@ That needs no new guess, but gained only one or two rounds. The first correct gu
 | The old rule with a narrow tolerance around the logarithm of the class count | It is the same guess, and only fails less often. |
 | Proof of a softmax, whose deltas sum to 0 over the classes | With sampled rows, that sum is as large as a regression's. |
 
+**Measured evidence comes too late.** Three prototypes began the fast start in a later round, if version 0 had a loss above 3.9 and no matrix that looks trained.
+The LSTM columns are means of six seeds of the small LSTM, with 30 invited and a first accuracy of 0. The last is the largest excess error of a trained linear regression that reports an accuracy of 0,
+starts with an error of 0.06, and has 3,000 updates (four seeds).
+
+| The fast start begins | First version with a loss below 6 | Loss at version 15 | 20 | The regression's error |
+|---|---|---|---|---|
+| Never (kept) | 13.0 | 5.24 | 4.40 | 0.04 |
+| In round 1, as with the old rule | 7.0 | 4.63 | 4.24 | **17.1** |
+| When the reported loss has fallen by 1% | 12.7 | 5.00 | 4.38 | **2.4** |
+| In round 2, if the agreement exceeds 0.4 | 9.2 | 4.68 | 4.25 | **10.6** |
+| At the first correct guess, which proves that the app measures an accuracy | 11.3 | 4.75 | 4.16 | 0.04 |
+
+The delay is the rate's growth from 0.003, which takes five or six rounds. The loss has fallen by 1% only after them, and the first correct guess comes about then too.
+The agreement is early, but a trained model whose data has shifted shows it as well.
+The last row spares the regression, but regains under a third of the delay. It would also lift the bounds of a trained classifier whose first round is so small that it has no correct guess by chance. So it was not kept either.
+
 A setting with which the operator states that version 0 is random would need no guess, but is a new feature.
 
 On a real cluster, ten runs had 5.50 to 5.76 at version 15. The LiteRT example now trains 25 versions instead of 15, and its test's limit is 5.8 instead of 6.
