@@ -232,7 +232,6 @@ One entry per design decision. An entry names modules and figures as they were w
 
 ## Open bugs
 
-- [batch-statistics-lag-behind-weights](bugs/batch-statistics-lag-behind-weights.md): Batch normalization's statistics lag behind the amplified weights
 - [class-of-few-rounds-is-lost](bugs/class-of-few-rounds-is-lost.md): The default optimizer loses a class that most rounds lack
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
@@ -301,6 +300,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [backup-omits-artifact-silently](bugs/backup-omits-artifact-silently.md): A withdrawal during a backup left a release without its artifact
 - [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 - [base-repeats-despite-other-devices](bugs/base-repeats-despite-other-devices.md): A secure job repeated its base although its fleet had enough other devices
+- [batch-statistics-lag-behind-weights](bugs/batch-statistics-lag-behind-weights.md): Batch normalization's statistics lagged behind the amplified weights
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
 - [blocked-job-loses-its-guards](bugs/blocked-job-loses-its-guards.md): A job with an unreadable record lost its flags, its served model and its arm
 - [blocked-job-prevents-complete-withdrawal](bugs/blocked-job-prevents-complete-withdrawal.md): An unrelated blocked job prevented the withdrawal of a complete release
@@ -417,6 +417,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [export-with-controls-loses-lineage](bugs/export-with-controls-loses-lineage.md): The export of a job with control variates had no lineage
 - [extension-with-controls-loses-flag](bugs/extension-with-controls-loses-flag.md): The exported model of a flagged extension with control variates needs no gate
 - [external-etcd-damage-is-not-reported](bugs/external-etcd-damage-is-not-reported.md): Nothing reported a damaged member of an external etcd
+- [extra-state-is-not-loaded](bugs/extra-state-is-not-loaded.md): `load_module` did not load a module's extra state
 - [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
 - [failed-disk-blocks-artifact-releases](bugs/failed-disk-blocks-artifact-releases.md): One coordinator's failed disk blocked every release that has a file
 - [failing-job-shows-running](bugs/failing-job-shows-running.md): `job status` showed no reason while a job's rounds were abandoned again and again
@@ -631,6 +632,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [python-uses-truncated-prefetch](bugs/python-uses-truncated-prefetch.md): The Python SDK used a truncated prefetch as verified
 - [qlora-adapter-contains-base-state](bugs/qlora-adapter-contains-base-state.md): An adapter on a quantized base contained the base's quantization state
 - [quantization-observers-stay-frozen](bugs/quantization-observers-stay-frozen.md): `save_module` froze the observers of quantization-aware training
+- [quantized-keras-weights-have-wrong-roles](bugs/quantized-keras-weights-have-wrong-roles.md): The weights of a quantized Keras layer had wrong roles
 - [query-generator-runs-on-loop-thread](bugs/query-generator-runs-on-loop-thread.md): A query function that is a generator runs on the event loop's thread
 - [query-omits-numpy-booleans](bugs/query-omits-numpy-booleans.md): A query omitted NumPy's booleans, and ordinary Thai and Tamil words
 - [query-string-replaces-cached-model](bugs/query-string-replaces-cached-model.md): One request without a token replaced a model in the CDN's cache
@@ -750,6 +752,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-mean-ignores-interruptions](bugs/secure-mean-ignores-interruptions.md): A secure evaluation's overall means were not corrected for interruptions
 - [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric had the weights of its updates
 - [secure-non-finite-updates-raise-no-alert](bugs/secure-non-finite-updates-raise-no-alert.md): NaN updates raised no alert in a secure job
+- [secure-rotation-error-moves-constant-buffer](bugs/secure-rotation-error-moves-constant-buffer.md): A large constant buffer drifted in a secure job
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
 - [selector-is-started-as-aggregator](bugs/selector-is-started-as-aggregator.md): The manual's commands started a selector as an aggregator
 - [selector-refuses-after-a-pause](bugs/selector-refuses-after-a-pause.md): A selector with spare capacity refused check-ins after a short pause

@@ -21,7 +21,7 @@ No tester has run the fixes of those 39 bugs. The nginx configuration and the ke
 
 ## What the checks do not show
 
-- The fault test's reference optimizer has the product's new rule for vectors, so it is no independent check of that rule.
+- The reference optimizer's rules for vectors and for moving moments follow the manual, but their author had read the product's code. Tests of closed forms check both without the reference.
 - The `partition_clients` fault did not reproduce the bugs for which it was added. Their own tests do.
 - The state machine of backups runs 2 seeds of 25 random steps.
 - Only 4 of the 130 generated cases ran on the new clipping and first steps, and the 8 MB LSTM did not.
@@ -41,7 +41,6 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 |---|---|
 | Leadership | Placement stops while the cluster's leader is alive but unready. An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
 | Rounds | A secure round reopens only for its quorum. |
-| Tensors | Constant buffers drift in a secure job. The roles of `get_extra_state` values and of quantized Keras weights are unchecked. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. |
 | Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. With more than four derivations, a step holds its slot while it fetches its parent. |
 | Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |
@@ -54,7 +53,8 @@ These leads were examined later.
 | Only the client refuses a restore | [Fixed](bugs/server-restores-withdrawn-remaining-release.md). |
 | `-0.0` in Kotlin | [Reproduced and fixed](bugs/kotlin-declines-negative-zero.md). |
 | `--set cohort_size` lowers an explicit `quorum = 3000` | Reproduced. It is the released rule that a quorum equal to its default follows the cohort, since a record does not store which keys were explicit. Set both keys. |
-| Constant buffers drift in a secure job | No value moved in 6 in-process jobs of 3 rounds, with 2 to 24 devices and 307,200 values. The tester's script timed out on busy cores, so the lead stays. |
+| Constant buffers drift in a secure job | [Reproduced and fixed](bugs/secure-rotation-error-moves-constant-buffer.md). |
+| `get_extra_state`, and quantized Keras weights | Reproduced and fixed: [the first](bugs/extra-state-is-not-loaded.md) and [the second](bugs/quantized-keras-weights-have-wrong-roles.md). |
 | Rotating a signing key | By reading, it costs one uncancelled noise and [no privacy](holder-noise.md). |
 | A key holder's failed `fsync`, and `chown` | By reading, both cost only availability. An endorsement follows its commit, and a copy keeps its lists and gets new counts. The holder's readiness was not run. |
 | A holder without ledgers shows as ready | [Reproduced and fixed](bugs/holder-without-ledgers-shows-as-ready.md). |

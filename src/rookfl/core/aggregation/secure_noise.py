@@ -102,7 +102,9 @@ class NoiseFilter:
             is_noise &= scales < 1
         for name, span in iterate_slices(self._schema):
             shape = self._model[name].shape
-            if len(shape) > 1 and name not in self._plan.tensor_scales and is_noise[span].any():
+            if name in self._plan.tensor_scales:
+                is_noise[span] |= self._is_constant(total[span], bounds[span])
+            elif len(shape) > 1 and is_noise[span].any():
                 arrays = total[span].reshape(shape), bounds[span].reshape(shape)
                 is_noise[span] &= ~_detect_small_deltas(*arrays).ravel()
         total[is_noise] = 0
@@ -161,6 +163,10 @@ class NoiseFilter:
             return _Candidate(*spans[index], np.concatenate(parts))
 
         return [list(map(create_candidate, group)) for group in groups.values() if len(group) > 1]
+
+    def _is_constant(self, values: NDArray[np.float64], bounds: NDArray[np.float64]) -> bool:
+        """A scaled tensor has the whole concentrated error, which its `bounds` mostly omit."""
+        return bool((np.abs(values) <= bounds + self._concentrated_error).all())
 
     def _bound_rounding(self, update_count: int) -> float:
         return _ROUNDING_BOUND * math.sqrt(update_count) * self._word_unit

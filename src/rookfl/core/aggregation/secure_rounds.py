@@ -105,7 +105,7 @@ def decode_sum(
     entries: Collection[UpdateEntry],
     unmasking: Unmasking,
     check_deviations: Callable[[Sequence[float]], None] | None = None,
-    can_remove_noise: bool = True,
+    filter_type: type[NoiseFilter] | None = NoiseFilter,
 ) -> DecodedSum:
     """`model` is the round's base. Raises `MaskingError`.
 
@@ -149,8 +149,8 @@ def decode_sum(
         total[:] = 0
     norm_unit = parameters.max_weight * plan.clip_norm * plan.unit_scale / TAIL_UNIT
     norm_total = totals.clipped_norm_total * norm_unit
-    if can_remove_noise and not config.privacy:
-        noise_filter = NoiseFilter(plan, parameters, model, entries, norm_total)
+    if filter_type and not config.privacy:
+        noise_filter = filter_type(plan, parameters, model, entries, norm_total)
         noise_filter.restore_zeros(config, total, factors)
         noise_filter.equalize_copies(total, slice_sums)
     signatures = dict(sorted(unmasking.signatures.items()))

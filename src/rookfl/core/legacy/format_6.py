@@ -5,9 +5,10 @@ from typing import Any
 
 from msgspec import UNSET, structs
 
-from rookfl.core.aggregation import planning
+from rookfl.core.aggregation import planning, secure_rounds
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.optimizers.class_priors import estimate_log_priors
+from rookfl.core.legacy.secure_sums import NoiseFilter
 from rookfl.core.optimizer_interface import ServerOptimizer, StepInput
 from rookfl.core.optimizers import adaptive, rate_control
 from rookfl.core.optimizers.whitening import Matrix
@@ -59,6 +60,9 @@ def advance_learning_state(*arguments: Any, **options: Any) -> LearningState:
 
 class Format6Derivation(Derivation):
     advance_learning_state = staticmethod(advance_learning_state)
+    decode_sum = staticmethod(partial(secure_rounds.decode_sum, filter_type=NoiseFilter))
     apply_mean_delta = staticmethod(
-        partial(model_step.apply_mean_delta, create_optimizer=_create_optimizer)
+        partial(
+            model_step.apply_mean_delta, create_optimizer=_create_optimizer, amplifies_moments=False
+        )
     )

@@ -1,9 +1,12 @@
-"""The decoding of a secure round's sum in formats 4 and 5."""
+"""The decoding of a secure round's sum in formats 4 to 6."""
 
 from collections.abc import Sequence
 from typing import Any
 
-from rookfl.core.aggregation import secure_rounds
+import numpy as np
+from numpy.typing import NDArray
+
+from rookfl.core.aggregation import secure_noise, secure_rounds
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.rules import get_initial_rules, get_rules
 from rookfl.core.masking.descriptor import MaskingError
@@ -12,6 +15,11 @@ from rookfl.core.records.secure import UNDECODABLE_SUM_REASON
 
 # At this ratio of the modulus to a sum's RMS, 0.3% of the words wrap around.
 _MIN_SPAN = 6.0
+
+
+class NoiseFilter(secure_noise.NoiseFilter):
+    def _is_constant(self, values: NDArray[np.float64], bounds: NDArray[np.float64]) -> bool:
+        return False
 
 
 def decode_sum(
@@ -29,7 +37,8 @@ def decode_sum(
             )
 
     is_bounded = rules.bounds_secure_sums and not plan.secure.retry_norm
-    arguments += (None if is_bounded else check_span, rules.removes_secure_noise)
+    filter_type = NoiseFilter if rules.removes_secure_noise else None
+    arguments += (None if is_bounded else check_span, filter_type)
     return secure_rounds.decode_sum(config, plan, *arguments, **options)
 
 

@@ -72,10 +72,7 @@ def measure_statistics_lag(momentum):
     return 100 * (current - stored)
 
 
-@mark_known_bug("batch-statistics-lag-behind-weights")
 def test_batch_statistics_match_the_weights():
     # These are the defaults of PyTorch and of Keras.
     assert measure_statistics_lag(momentum=0.1) < 3
-    lag = measure_statistics_lag(momentum=0.01)
-    with expect_bug():
-        assert lag < 3
+    assert measure_statistics_lag(momentum=0.01) < 3

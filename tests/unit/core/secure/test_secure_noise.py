@@ -127,6 +127,25 @@ def test_constant_buffer_without_an_exact_sum_stays_equal():
     np.testing.assert_array_equal(job.model["buffer"], model["buffer"])
 
 
+@pytest.mark.parametrize("spread", [0, 1])
+def test_rotation_error_of_a_small_tensor_does_not_reach_a_constant_buffer(spread):
+    model = {"w": np.zeros(128, np.float32), "x_buffer": np.zeros((600, 512), np.float32)}
+    job = InProcessJob(model, DEVICE_COUNT, averaged_tensors=["x_buffer"], **SECURE)
+    deltas = create_deltas(np.random.default_rng(1), np.ones(128), spread)
+    assert not job.publish_round([model | delta for delta in deltas], [4] * DEVICE_COUNT).exact
+    assert job.model["w"].all()
+    assert not job.model["x_buffer"].any()
+
+
+def test_large_statistic_without_an_exact_sum_takes_its_mean_delta():
+    model = {"w": np.zeros(128, np.float32), "x_buffer": np.zeros((600, 512), np.float32)}
+    job = InProcessJob(model, DEVICE_COUNT, averaged_tensors=["x_buffer"], **SECURE)
+    change = create_table((600, 512))
+    deltas = create_deltas(np.random.default_rng(1), np.ones(128))
+    job.publish_round([delta | {"x_buffer": change} for delta in deltas], [4] * DEVICE_COUNT)
+    np.testing.assert_allclose(job.model["x_buffer"], change, rtol=0.01, atol=1e-4)
+
+
 def test_controls_of_unused_rows_stay_zero():
     table, name = create_table((64, 8)), CONTROL_PREFIX + "w"
     job = InProcessJob({"w": table}, DEVICE_COUNT, control_variates=True, **ADAM, **SECURE)
