@@ -499,6 +499,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [job-keeps-aggregators-that-no-coordinator-reaches](bugs/job-keeps-aggregators-that-no-coordinator-reaches.md): A job kept aggregators that no coordinator reached
 - [json-artifact-stops-expire](bugs/json-artifact-stops-expire.md): A JSON artifact that resembles a manifest made `backup expire` crash
 - [keras-attribute-order-swaps-weights](bugs/keras-attribute-order-swaps-weights.md): The Keras adapter swapped two layers if an app assigned them in another order
+- [keras-backend-changes-layer-names](bugs/keras-backend-changes-layer-names.md): A subclassed Keras model that was saved on TensorFlow was refused on PyTorch and JAX
 - [keras-bidirectional-names-change](bugs/keras-bidirectional-names-change.md): A Keras model with `Bidirectional` loaded only into its first instance
 - [keras-drops-raw-torch-tensors](bugs/keras-drops-raw-torch-tensors.md): The Keras adapter omitted PyTorch tensors that have no Keras variable
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module

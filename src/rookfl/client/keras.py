@@ -27,6 +27,8 @@ _DIRECTION_PATTERN = "(?:forward|backward)_"
 _TRACKING_ATTRIBUTES = frozenset(
     ("_layers", "_modules", "_torch_params", "_trainable_variables", "_non_trainable_variables")
 )
+# TensorFlow's own attributes, which refer to the same children, have this prefix.
+_TENSORFLOW_PREFIX = "_self_"
 
 # By network, the result of `_match_names` in the last `load_weights`.
 _loaded_names = WeakKeyDictionary[keras.Layer, dict[str, str]]()
@@ -231,7 +233,11 @@ def _iterate_aliases(
         return
     else:
         fields = vars(layer) | vars(layer).get("_modules", {})
-        fields = {name: value for name, value in fields.items() if name not in _TRACKING_ATTRIBUTES}
+        fields = {
+            name: value
+            for name, value in fields.items()
+            if name not in _TRACKING_ATTRIBUTES and not name.startswith(_TENSORFLOW_PREFIX)
+        }
         suffixes = {key: name for name, key in sorted(_iterate_attributes(fields), reverse=True)}
     variables = dict(_assign_names(layer._trainable_variables + layer._non_trainable_variables))
     children = variables | sublayers

@@ -257,6 +257,16 @@ def test_order_of_assignments_does_not_swap_weights(keras, adapter, export_weigh
     assert not any(x.any() for x in adapter.create_result(second, model, 1).tensors.values())
 
 
+def test_attributes_of_tensorflow_do_not_name_a_layer(keras, adapter, export_weights):
+    first, second = (create_projections(keras, "layer", ["dense_1", "dense"]) for _ in range(2))
+    # On that backend, each layer has this dictionary.
+    owner = first.layers[0]
+    children = {"dense": owner.dense, "dense_1": owner.dense_1}
+    vars(owner)["_self_unconditional_dependency_names"] = children
+    adapter.load_weights(second, export_weights(first))
+    np.testing.assert_array_equal(*(n.predict_on_batch(INPUTS) for n in (first, second)))
+
+
 def test_stored_names_by_order_still_load(keras, adapter):
     network = create_projections(keras, "layer", ["dense_1", "dense"])
     names = "projections/dense/kernel", "projections/dense_1/kernel"
