@@ -59,6 +59,9 @@ These leads were examined later.
 | A key holder's failed `fsync`, and `chown` | By reading, both cost only availability. An endorsement follows its commit, and a copy keeps its lists and gets new counts. The holder's readiness was not run. |
 | A holder without ledgers shows as ready | [Reproduced and fixed](bugs/holder-without-ledgers-shows-as-ready.md). |
 | A `conflict` budget spreads | [Reproduced and fixed](bugs/single-holders-budget-spreads.md). |
+| A cold CDN ignores ranges, and some failures of the bucket reach devices | Reproduced and fixed: [ranges](bugs/cold-cdn-ignores-ranges.md), [statuses and DNS](bugs/bucket-failures-reach-devices.md). One run of the shipped files with TLS on both sides served 64 MiB from the bucket, and from the aggregator if the bucket's certificate was not trusted. |
+| A late holder's removal of an enrollment key, on a cluster | In one run, the holder was paused for 1.5 s during each upload. Both devices of the removed key were refused, and the round survived another holder's restart. |
+| A 256 MiB model needs 11 GB | It still does: 11.2 GB after four versions and 11.3 GB after eight, against 3.5 GB for 64 MiB. These are proportional set sizes of the process tree, sampled twice a second. The manual states them, and their parts were not examined. |
 | Repeating a 0.6.0 `query create` returns `job_exists` | It follows from the [new default](bugs/query-omits-numpy-booleans.md), and the changelog has the step. The refusal now names the stored value. |
 | One device with 10,000 examples dominates its group's mean | True of the charts, but by reading it decides no verdict. Gates and checks count each device once, a mean only starts a check, and the periodic check runs without it. |
 | The entry job's gate has no evaluators if routes cover the fleet | By reading, its evaluation waits for a quorum, so it gives no verdict. No device would get that release. |
