@@ -398,6 +398,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [entry-arm-skews-evaluation](bugs/entry-arm-skews-evaluation.md): An evaluation has a wrong mean if its entry job trains only an arm
 - [entry-deletion-ends-served-releases](bugs/entry-deletion-ends-served-releases.md): Deleting an entry job ends the releases of its stopped routes
 - [etcd-leadership-moves-to-failed-leader](bugs/etcd-leadership-moves-to-failed-leader.md): etcd's new leader tried to hand over to the coordinator that had just failed
+- [etcd-leadership-returns-to-paused-machine](bugs/etcd-leadership-returns-to-paused-machine.md): etcd's leadership returned at once to a machine that had just lost it
 - [etcd-outage-costs-shards](bugs/etcd-outage-costs-shards.md): A healthy aggregator gave up its shards after a short outage of etcd
 - [etcd-stall-withdraws-stored-releases](bugs/etcd-stall-withdraws-stored-releases.md): After the upgrade, an etcd stall during a withdrawal deletes the previous release's model
 - [evaluated-copy-is-not-replicated](bugs/evaluated-copy-is-not-replicated.md): A new disk never fetched the 8-bit copy of a pending evaluation
@@ -421,6 +422,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [extra-state-is-not-loaded](bugs/extra-state-is-not-loaded.md): `load_module` did not load a module's extra state
 - [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
 - [failed-disk-blocks-artifact-releases](bugs/failed-disk-blocks-artifact-releases.md): One coordinator's failed disk blocked every release that has a file
+- [failed-request-keeps-its-blobs](bugs/failed-request-keeps-its-blobs.md): A failed request kept its version in memory for up to a minute
 - [failing-job-shows-running](bugs/failing-job-shows-running.md): `job status` showed no reason while a job's rounds were abandoned again and again
 - [fast-rounds-delay-rollback](bugs/fast-rounds-delay-rollback.md): `job rollback` retried for long if rounds took under a second
 - [fault-test-checks-were-weakened](bugs/fault-test-checks-were-weakened.md): Checks of the fault test had become weaker than in 0.5.0
@@ -477,6 +479,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [holder-without-ledgers-shows-as-ready](bugs/holder-without-ledgers-shows-as-ready.md): A key holder showed as ready while it refused every private round
 - [holders-forget-sum-after-10000](bugs/holders-forget-sum-after-10000.md): Key holders forgot a sum after 10,000 others, and not the stated 20,000
 - [host-and-port-become-local-directory](bugs/host-and-port-become-local-directory.md): `user@nas01:22/srv/backup` and an unexpanded `~/backup` became local directories
+- [impaired-coordinator-wins-election](bugs/impaired-coordinator-wins-election.md): An impaired coordinator won an election, and then handed all its jobs to one successor
 - [imprecise-secure-version-is-unmarked](bugs/imprecise-secure-version-is-unmarked.md): A secure version with a large rounding error has no mark
 - [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
@@ -737,6 +740,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [same-number-has-two-models](bugs/same-number-has-two-models.md): One release number names two models after a phone's profile changes
 - [same-size-vocabulary-permutes-hidden-units](bugs/same-size-vocabulary-permutes-hidden-units.md): A new vocabulary of equal size permuted an LSTM's gates
 - [scaled-logits-break-first-step](bugs/scaled-logits-break-first-step.md): The first step ruined a random model whose logits have a temperature
+- [scan-delays-heartbeats](bugs/scan-delays-heartbeats.md): Busy aggregators missed heartbeats while they read the cluster's state in small pages
 - [scattered-unused-values-are-erased](bugs/scattered-unused-values-are-erased.md): Any penalty on the devices erased the unused values of a matrix whose slices had grown
 - [script-release-blocks-withdrawal](bugs/script-release-blocks-withdrawal.md): A release for `zh-Hans` counts as replacing one for `zh`
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
@@ -758,6 +762,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
 - [selector-is-started-as-aggregator](bugs/selector-is-started-as-aggregator.md): The manual's commands started a selector as an aggregator
 - [selector-refuses-after-a-pause](bugs/selector-refuses-after-a-pause.md): A selector with spare capacity refused check-ins after a short pause
+- [selectors-flood-coordinators-for-manifests](bugs/selectors-flood-coordinators-for-manifests.md): After a region's loss, the selectors asked the coordinators for 80 manifests a second
 - [serve-release-names-flagged-copy](bugs/serve-release-names-flagged-copy.md): `--serve-release` returns to a copy of a flagged model
 - [server-restores-withdrawn-remaining-release](bugs/server-restores-withdrawn-remaining-release.md): Only the client refused a restore that could undo a withdrawal
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
@@ -799,6 +804,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [stopped-peer-fails-multi-job-check-in](bugs/stopped-peer-fails-multi-job-check-in.md): A check-in with many jobs times out while the other aggregator is stopped
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
+- [store-waits-for-lost-followers](bugs/store-waits-for-lost-followers.md): After a region's loss, a version's store took up to 39 s
 - [stored-files-lack-cache-control](bugs/stored-files-lack-cache-control.md): Files in the artifact store had no Cache-Control
 - [stored-report-ignores-new-pins](bugs/stored-report-ignores-new-pins.md): A stored report went to a key holder that was no longer pinned
 - [stored-slot-outlives-job-change](bugs/stored-slot-outlives-job-change.md): A device sleeps until its stored slot although its named jobs have changed
@@ -838,6 +844,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [unreadable-job-erases-round-keys](bugs/unreadable-job-erases-round-keys.md): A coordinator that could not decode a secure job erased the open round's keys
 - [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
 - [unreadable-release-object-is-never-repaired](bugs/unreadable-release-object-is-never-repaired.md): An aggregator never repaired a release's object that the store could not read
+- [unready-leader-moves-no-job](bugs/unready-leader-moves-no-job.md): While the cluster's leader was catching up, a failed coordinator's jobs got no new leader
 - [unrelated-lost-model-blocks-withdrawal](bugs/unrelated-lost-model-blocks-withdrawal.md): An unrelated job's lost model prevents a withdrawal while a coordinator is down
 - [unrelated-lost-page-withdraws-release](bugs/unrelated-lost-page-withdraws-release.md): An unrelated job's lost page left a restored job without a released model
 - [untrained-job-stalls-after-rollback](bugs/untrained-job-stalls-after-rollback.md): A job that started untrained nearly stopped learning after an upgrade, a restore or a rollback

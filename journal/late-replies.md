@@ -107,3 +107,32 @@ and the optimizer's threads take it. Per second, a coordinator also sends about 
 
 The control loop then keeps polls, commits and cohorts, about 40% of today's samples. The alternative to compare is one more event loop in a thread, which needs no protocol but keeps the shared lock.
 The polls and commits have [their own entry](control-path.md). A hedge that sees a transfer's progress would save the 14% to 43% of blob fetches that are now cancelled.
+
+## The second count
+
+After [the speed changes](time-breakdown.md#the-loss-of-a-region), the survivors' loops still lagged for a minute. The entries above blamed the blobs. The counters showed that the handshakes were back, for a shorter time.
+
+| Per second, 10 to 25 s after the loss and 25 to 50 s after it | 57d3ae00 | Manifests from an aggregator | Entries from an aggregator |
+|---|---|---|---|
+| The 24 selectors' finished `GetBlob` requests | 82; 73 | 130; 90 | Under 1; 1.5 |
+| Their new connections for those | 50; 68 | 72; 78 | Under 1; 1.5 |
+| The 36 aggregators' new connections for `GetBlob` | 12; 6 | 27; 36 | 6; 3 |
+| Connections that the three coordinators accept | 43; 62 | 76; 64 | 29; 22 |
+
+Each column is one run, on other machines.
+
+**The first fix failed.** A selector asked one of the job's aggregators for the manifest, which that one had cached. I had assumed that devices ask about the last two rounds. A trace showed that they ask about every round of the last two minutes,
+about 240 manifests, of which a selector keeps 64 and an aggregator serves only the recent ones. The relay's own fetches then lost their hedges too.
+
+**Those devices are the simulator's silent dropouts.** Such a phone sleeps for 120 s inside its upload, and the SDK's outage probe wakes it when its aggregator dies. It then asks for its outcome. That is a flaw of the simulator, which guards
+its downloads against it. I left it, so that the runs stay comparable, and because phones that return from a suspension can do the same.
+
+| Option | Why not, or result |
+|---|---|
+| A larger cache in each selector | The coordinators would still send each manifest 24 times. |
+| Redirect the device to an aggregator | A device that cannot reach that one would get no answer. |
+| A longer hedge | It delays a receipt after a coordinator's pause, and the bytes stay. |
+| **Ask one aggregator per version for the device's entry** | [Built.](bugs/selectors-flood-coordinators-for-manifests.md) The request has the version's record, so the answer comes from a manifest with that digest. |
+
+Each such request for an older version still costs its selector a linearizable read, up to 180 a second in all. etcd's members answered the aggregators as fast as before, so I added no cache.
+The [scans](bugs/scan-delays-heartbeats.md) and [the stores](bugs/store-waits-for-lost-followers.md) have their own entries.

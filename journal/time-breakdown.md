@@ -476,3 +476,8 @@ No log says what that store waited for, and I did not reproduce it.
 | 1.7 in the portfolio | The sum and the optimizer take twice as long as alone. Each coordinator also sends 150 polls a second, and even those take 0.16 s. | Fewer polls, and a second worker |
 
 130 s needs rounds of 5.7 s after today's start, or of 6.6 s after deead80c's.
+
+## The thirteenth question
+
+The logs of that loss showed [two floods and a repeated transfer](late-replies.md#the-second-count), which are now fixed. A sixth of the cohorts has neither, and one machine cannot run 95 nodes with 39,000 invited.
+**With these fixes, how long do the 24 jobs wait after the loss of the region with two coordinators, and what for?** That needs the portfolio's machines: one shorter run with profiles, and a whole one that is verified.

@@ -8,6 +8,6 @@ A state-machine test failed for one of eight seeds of its scenario, and five mor
 
 **Fix.** A step that has lasted five node timeouts starts the probes of the coordinators too. The job moves after 16 s. The evidence for a move is unchanged. A slow step starts no probe of an aggregator, whose timeout an overload can exceed.
 
-**What remains.** If the new leader ranks the old one first, it waits up to 10 s for it before it asks another coordinator to store that version.
+The new leader then waited up to 10 s for the old one, which is [fixed too](store-waits-for-lost-followers.md).
 
 **Test.** `test_leader_that_reaches_no_coordinator_is_replaced_before_its_store_fails` in `tests/state_machine/test_isolation.py`.

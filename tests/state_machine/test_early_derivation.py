@@ -17,6 +17,7 @@ from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.records.rounds import Phase
 from rookfl.node.peers import slices
 from rookfl.node.peers.downloads import StageVersion
+from rookfl.node.peers.lifecycle import PutBlob
 from rookfl.node.peers.tasks import CloseShard, StoredVersion, StoreVersion
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from tests.state_machine.budgeted_fleet import kill_leader
@@ -130,6 +131,32 @@ def test_leader_sends_the_blobs_unless_a_follower_confirms_equal_ones(monkeypatc
     versions = record_stored_versions(monkeypatch)
     publish_versions(monkeypatch, change_reply)
     assert set(versions) >= {1, 2, 3}
+
+
+def test_follower_whose_sum_has_failed_derives_again_while_its_blobs_are_slow(monkeypatch):
+    derive, call, failed_names = VersionDeriver._run_derivation, Connection.call, []
+
+    async def fail_first_derivation(deriver, job, *arguments):
+        view = deriver._view
+        if not (failed_names or view.snapshot.get_job_assignment(JOB_ID).is_led_by(view.node)):
+            failed_names.append(view.node.name)
+            raise UnavailableError("the holder of a slice is lost")
+        return await derive(deriver, job, *arguments)
+
+    async def send_blobs_slowly(connection, peer_url, request):
+        if isinstance(request, PutBlob):
+            await asyncio.sleep(40)
+        return await call(connection, peer_url, request)
+
+    async def check_fleet(fleet):
+        monkeypatch.setattr(Connection, "call", send_blobs_slowly)
+        fleet.add_devices(CONFIG.cohort_size)
+        await fleet.wait_until(lambda job: failed_names)
+        async with asyncio.timeout(5):
+            await fleet.wait_for_version(1)
+
+    monkeypatch.setattr(VersionDeriver, "_run_derivation", fail_first_derivation)
+    run_fleet(check_fleet)
 
 
 @pytest.mark.parametrize("fault", [refuse_request, withhold_reply])

@@ -14,6 +14,7 @@ from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.checksums import decode_fields
+from rookfl.storage.state.snapshot import Snapshot
 from tests.state_machine import environment as environment_module
 from tests.state_machine.concurrent_jobs import get_job, get_snapshot, run_jobs, wait_for_versions
 from tests.state_machine.devices import JOB_ID
@@ -107,6 +108,27 @@ def test_leader_that_reaches_no_coordinator_is_replaced_before_its_store_fails()
                 await view.events.changed.wait()
             await asyncio.sleep(9 * view.timeout_seconds)
             assert get_snapshot(environment).get_job_leader(JOB_ID) != leader
+
+    run_scenario(check_cluster)
+
+
+def test_successor_does_not_wait_for_the_leader_that_cannot_reach_it(monkeypatch):
+    rank_coordinators = Snapshot.rank_coordinators
+
+    async def check_cluster(environment):
+        view, leader = environment.get_hosts("aggregator")[0].view, get_snapshot(environment).leader
+        name = get_node_name(leader.instance)
+
+        def rank_partitioned_leader_first(snapshot, job_id):
+            return sorted(rank_coordinators(snapshot, job_id), key=lambda node: node.name != name)
+
+        monkeypatch.setattr(Snapshot, "rank_coordinators", rank_partitioned_leader_first)
+        environment.blocked_links |= {(name, h.name) for h in environment.get_hosts("coordinator")}
+        async with run_jobs(environment, JOB_ID):
+            while view.snapshot.get_job_leader(JOB_ID) == leader:
+                await view.events.changed.wait()
+            async with asyncio.timeout(view.timeout_seconds):
+                await wait_for_versions(environment, JOB_ID, 1)
 
     run_scenario(check_cluster)
 

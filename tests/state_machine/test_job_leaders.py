@@ -12,6 +12,7 @@ from rookfl.storage.state.job_records import load_job
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS, decode_snapshot
 from tests.state_machine.portfolio import ROUND_TRIP_SECONDS, run_portfolio
+from tests.state_machine.round_steps import wait_until
 from tests.state_machine.schedule import CONFIG, PACED_CONFIG, run_schedule
 
 JOB_COUNT = 5
@@ -49,6 +50,23 @@ def test_leaders_spread_and_the_loss_of_their_busiest_region_costs_no_attempt():
         await wait_for_versions(portfolio, 2, 2 * VERSION_SECONDS + 15)
         await wait_for_versions(portfolio, 1, 2 * VERSION_SECONDS)
         assert sorted(portfolio.count_leaders().values()) == [1, 2, 2]
+
+    run_portfolio(JOB_COUNT, check_cluster)
+
+
+def test_cluster_leader_that_is_catching_up_moves_the_job_of_a_failed_leader():
+    async def check_cluster(portfolio):
+        _, host = await wait_for_spread(portfolio)
+        cluster_leader = portfolio.hosts[get_node_name(portfolio.get_snapshot().leader.instance)]
+        # A new disk, and fetches that never end, keep the node unready.
+        cluster_leader.disk.blobs.clear()
+        cluster_leader.disk.identity = "replaced"
+        cluster_leader.service.replicator.fetch_blob = lambda _: asyncio.Future()
+        await wait_until(lambda: not cluster_leader.view.is_ready)
+        host.process.kill()
+        await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+        assert not cluster_leader.view.is_ready
+        assert host.name not in portfolio.count_leaders()
 
     run_portfolio(JOB_COUNT, check_cluster)
 

@@ -9,7 +9,7 @@ import pytest
 
 from rookfl.aggregator.uploads.handler import Upload
 from rookfl.coordinator.leadership import LeadershipBalancer
-from rookfl.core.records.health import NodeHealth
+from rookfl.core.records.health import FLAPPING, NodeHealth
 from rookfl.node.key_holders.isolation import report_isolation
 from rookfl.node.peers.tasks import RelayCheckpoint
 from rookfl.protocol.errors import RetryableError
@@ -204,6 +204,24 @@ def test_compiling_coordinator_leads_only_if_no_other_can(compiling_indices):
     run_scenario(check_cluster)
 
 
+@pytest.mark.parametrize("impaired_indices", [[0], [1], [0, 1]])
+def test_impaired_coordinator_is_elected_only_if_no_other_can_be(impaired_indices):
+    """Its handover would move all its jobs to one successor, in the middle of their rounds."""
+
+    async def check_cluster(environment):
+        leader, term = get_leader(environment), read_snapshot(environment).leader.term
+        others = [host for host in environment.get_hosts("coordinator") if host is not leader]
+        for index, host in enumerate(others):
+            impairment = FLAPPING if index in impaired_indices else None
+            host.view.status.health = NodeHealth(commit_seconds=0.002, impairment=impairment)
+        leader.process.kill()
+        await asyncio.sleep(10 * NODE_TIMEOUT_SECONDS)
+        assert get_leader(environment) in others
+        assert read_snapshot(environment).leader.term == term + 1
+
+    run_scenario(check_cluster)
+
+
 @pytest.mark.parametrize("is_leader_killed", [False, True])
 def test_etcd_leadership_moves_only_to_a_leader_that_sends_heartbeats(is_leader_killed, tmp_path):
     async def check_cluster(environment):
@@ -221,6 +239,28 @@ def test_etcd_leadership_moves_only_to_a_leader_that_sends_heartbeats(is_leader_
         await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
         has_moved = mock.call(leader.name) in member.transfer_leadership.await_args_list
         assert has_moved != is_leader_killed
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("commit_seconds", [0.002, 0.5])
+def test_only_a_slow_member_returns_an_election_that_it_has_just_won(commit_seconds, tmp_path):
+    """The leader's machine has paused, and each transfer stalls etcd once more."""
+
+    async def check_cluster(environment):
+        leader = get_leader(environment)
+        follower = next(h for h in environment.get_hosts("coordinator") if h is not leader)
+        leader.view.status.health = NodeHealth(commit_seconds=0.002)
+        follower.view.status.health = NodeHealth(commit_seconds=commit_seconds)
+        member = mock.AsyncMock(**{"is_leader.return_value": False})
+        balancer = LeadershipBalancer(follower.view, member, tmp_path)
+        follower.process.spawn(balancer._move_etcd_leadership(member))
+        await wait_until(lambda: member.is_leader.called)
+        member.is_leader.return_value = True
+        await asyncio.sleep(50)
+        assert member.transfer_leadership.called == (commit_seconds == 0.5)
+        await asyncio.sleep(15)
+        member.transfer_leadership.assert_awaited_with(leader.name)
 
     run_scenario(check_cluster)
 

@@ -73,10 +73,11 @@ class ArtifactStore:
         return self._view.node.url + path, cdn
 
     async def fetch_file(self, blob_id: BlobId, size: int = 0) -> bytes:
+        """`size` is 0 for a manifest or a page of versions."""
         if file := self._shared_files.get(blob_id.digest):
             return file.content
-        sources = self._view.snapshot.rank_coordinators(blob_id.job_id)
-        return await fetch_content(self._transport, sources, GetBlob(blob_id), size)
+        sources, request = self._view.snapshot.rank_coordinators(blob_id.job_id), GetBlob(blob_id)
+        return await fetch_content(self._transport, sources, request, size, is_small=not size)
 
     async def fetch_shared_file(self, blob_id: BlobId, size: int) -> bytes:
         """For a model that all of a job's aggregators need at once, and relay to each other."""

@@ -22,11 +22,13 @@ from rookfl.aggregator.shards.sealed_replicas import SealedCheckpointReplicator
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.aggregator.uploads.handler import UpdateService
+from rookfl.aggregator.uploads.published_entries import PublishedEntries
 from rookfl.auth.key_rings import KeyRing
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.control import GetActivity
 from rookfl.node.peers.downloads import (
+    FindEntry,
     GetBlob,
     GetDerivedFile,
     GetModelPart,
@@ -105,8 +107,9 @@ class Aggregator:
         self._arrivals = ArrivalLog(view)
         self.check_ins = CheckInService(view, caches, self.models, self._arrivals, download_url)
         self.multi_job = MultiJobService(view, caches, self.check_ins)
+        self._entries = PublishedEntries(view, transport, caches)
         self.updates = UpdateService(
-            view, caches, self.shards, buffers, self._arrivals, key_holders
+            view, caches, self._entries, self.shards, buffers, self._arrivals, key_holders
         )
 
     async def monitor_store(self) -> None:
@@ -159,6 +162,8 @@ class Aggregator:
                 return b""
             case GetBlob():
                 return await self.models.relay_model(request.blob_id)
+            case FindEntry():
+                return msgspec.msgpack.encode(await self._entries.find_local_entry(request))
             case GetCandidates():
                 return msgspec.msgpack.encode(self.check_ins.candidates.report_candidates(request))
             case GetDeferredDevices():

@@ -61,8 +61,9 @@ class Election:
         leader = snapshot.live_nodes.get(snapshot.leader.instance or "")
         is_due = leader is None or (not _is_fit(snapshot, leader) and _is_fit(snapshot, view.node))
         self._due_since = min(self._due_since, now) if is_due and view.is_ready else math.inf
-        # A coordinator that can publish at once gets the first chance.
-        return now >= self._due_since + (view.timeout_seconds if view.status.is_compiling else 0)
+        # A coordinator that can publish at once, and need not hand over, gets the first chance.
+        is_deferred = view.status.is_compiling or snapshot.get_impairment(view.node) is not None
+        return now >= self._due_since + view.timeout_seconds * is_deferred
 
     def _choose_faster_leader(self, snapshot: Snapshot, now: float) -> str | None:
         if now > self._elected_at + _MAX_TENURE_SECONDS:

@@ -36,7 +36,9 @@ class LeaderPlacement:
         while True:
             await asyncio.sleep(view.poll_seconds)
             snapshot = view.snapshot
-            if snapshot.leader.instance == view.node.instance and view.is_ready:
+            # A leader that is catching up on its blobs is not replaced, so it must still move jobs.
+            is_informed = view.is_connected and view.is_member and view.has_classified_nodes
+            if snapshot.leader.instance == view.node.instance and is_informed:
                 with isolate_errors("placing leaders"), contextlib.suppress(UnavailableError):
                     await self._move_jobs(snapshot)
 

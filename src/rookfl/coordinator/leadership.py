@@ -30,6 +30,8 @@ _SAMPLE_COUNT = 11
 _ETCD_RETRY_SECONDS = 5.0
 # After a coordinator's failure, every job commits. A transfer would stall etcd a second time.
 _FAILOVER_SECONDS = 20.0
+# After the leader's member has lost an election. A machine that paused once often pauses again.
+_ELECTION_HOLD_SECONDS = 60.0
 # Above the round trips between regions. A slower member hands over during a failover too.
 _SLOW_COMMIT_SECONDS = 0.25
 # In multiples of node_timeout_seconds. The peers need this time to report that they are slow too.
@@ -108,6 +110,8 @@ class LeadershipBalancer:
     async def _move_etcd_leadership(self, member: EtcdMember) -> None:
         """The leader's transactions then take one round trip between coordinators, and not two."""
         view, snapshot, failed_at = self._view, self._view.snapshot, -math.inf
+        # When this node's member last did not lead etcd: the cluster's leader, and the local time.
+        followed_leader, followed_at = snapshot.leader, -math.inf
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)
             previous, snapshot = snapshot, view.snapshot
@@ -124,9 +128,14 @@ class LeadershipBalancer:
             if self._loop.time() < failed_at + _FAILOVER_SECONDS and not is_slow:
                 continue
             try:
+                if not await member.is_leader():
+                    followed_leader, followed_at = snapshot.leader, self._loop.time()
+                    continue
+                is_recent = self._loop.time() < followed_at + _ELECTION_HOLD_SECONDS
+                if is_recent and followed_leader == snapshot.leader and not is_slow:
+                    continue
                 if not (
-                    await member.is_leader()
-                    and await self._wait_for_leader_heartbeat(instance)
+                    await self._wait_for_leader_heartbeat(instance)
                     and await member.transfer_leadership(get_node_name(instance))
                 ):
                     continue

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Coroutine
+from typing import Any, TypeVar
 
 from rookfl.core.records.identifiers import BlobId, Role
-from rookfl.core.rounds.nodes import Node
+from rookfl.core.rounds.nodes import Node, get_node_name
 from rookfl.node.peers import PeerRequest
 from rookfl.node.peers.downloads import GetBlob
 from rookfl.node.peers.selection import GetCandidates
@@ -13,6 +14,7 @@ from rookfl.node.peers.transport import PeerTransport
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.tasks import start_task
 from rookfl.system.timeouts import limit_wait
 
 # In multiples of node_timeout_seconds: the timeout of a leader's request to a job's aggregators.
@@ -24,6 +26,40 @@ _PROBES: dict[str, PeerRequest] = {
     "coordinator": GetBlob(BlobId("_probe", 0, "0")),
     "aggregator": GetCandidates("_probe", 0),
 }
+
+Result = TypeVar("Result")
+
+
+class NodeLostError(UnavailableError):
+    """A node on which a request depends has stopped sending heartbeats."""
+
+
+async def call_while_live(
+    view: ClusterView, instances: Collection[str], call: Coroutine[Any, Any, Result]
+) -> Result:
+    """Cancel `call` and raise `NodeLostError` as soon as one of `instances` is not live.
+
+    A request to a silent node fails only after three node timeouts.
+    """
+    lost = asyncio.Future[Any]()
+
+    def check_nodes(snapshot: Snapshot) -> None:
+        if not lost.done() and (missing := set(instances) - snapshot.live_nodes.keys()):
+            lost.set_result(missing)
+
+    task = start_task(call)
+    check_nodes(view.snapshot)
+    view.events.listeners.append(check_nodes)
+    try:
+        await asyncio.wait([task, lost], return_when="FIRST_COMPLETED")
+        if task.done():
+            return task.result()
+        raise NodeLostError(f"no heartbeats from {sorted(map(get_node_name, lost.result()))}")
+    finally:
+        view.events.listeners.remove(check_nodes)
+        task.cancel()
+        # The task's error would form a cycle with this frame, and keep the call's data.
+        del task
 
 
 async def send_probe(transport: PeerTransport, node: Node) -> None:

@@ -46,10 +46,11 @@ async def call_hedged(
             hedge_count += not done
             for task in done:
                 running.remove(task)
-                try:
-                    results.append(task.result())
-                except UnavailableError as error:
+                # Raised here, the error would form a cycle with `tasks`, and keep the call's data.
+                if isinstance(error := task.exception(), UnavailableError):
                     errors.append(error.detail or error.message)
+                else:
+                    results.append(task.result())
         return results
     finally:
         for task in running:

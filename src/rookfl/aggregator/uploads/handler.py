@@ -14,6 +14,7 @@ from rookfl.aggregator.tasks import Report
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog, TimedBody
 from rookfl.aggregator.uploads.buffers import UploadBuffers
+from rookfl.aggregator.uploads.published_entries import PublishedEntries
 from rookfl.aggregator.uploads.transfers import Transfer
 from rookfl.aggregator.urls import format_update_url
 from rookfl.auth.tickets import Ticket, parse_retired_ticket, verify_ticket
@@ -68,6 +69,7 @@ class UpdateService:
         self,
         view: ClusterView,
         caches: JobCaches,
+        entries: PublishedEntries,
         shards: ShardManager,
         buffers: UploadBuffers,
         arrivals: ArrivalLog,
@@ -75,6 +77,7 @@ class UpdateService:
     ) -> None:
         self._view = view
         self._caches = caches
+        self._entries = entries
         self._shards = shards
         self._buffers = buffers
         self._arrivals = arrivals
@@ -273,8 +276,7 @@ class UpdateService:
                 if record.version < job.first_manifest_version:
                     message = f"the manifest of round {ticket.round_id} is archived"
                     raise RefusalError(ErrorCode.OUTCOME_EXPIRED, message)
-                entries = await self._caches.load_entries(job.job_id, record)
-                if entry := entries.get(ticket.pseudonym):
+                if entry := await self._entries.find_entry(job.job_id, record, ticket.pseudonym):
                     return _create_receipt(ticket, entry)
                 raise RefusalError(
                     ErrorCode.STALE_BASE,

@@ -193,8 +193,8 @@ class VersionPreparer:
             self._prepare_next_round(job, heads, record, publication.blobs[record.manifest_digest])
             expected = await self._replicator.store_publication(job, publication, confirmations)
         finally:
-            for task in confirmations.values():
-                task.cancel()
+            for confirmation in confirmations.values():
+                confirmation.task.cancel()
         timer.end_step("store")
         if (unix_time := self._view.get_unix_time()) > derived_at + _MAX_RECORD_AGE_SECONDS / 2:
             # No blob has this time. An expired record would repeat the store that has delayed it.

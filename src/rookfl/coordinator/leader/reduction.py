@@ -5,6 +5,7 @@ shard. If that fails or is slow, the leader fetches the checkpoints. Both ways g
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 from functools import partial
@@ -16,6 +17,7 @@ from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
 from rookfl.node.peers.slices import MAX_SLICE_LENGTH, SliceAssignment, assign_slices, is_sum_sliced
 from rookfl.node.peers.tasks import GetCheckpoint, GetReports, SumSlices, add_slice_reply
 from rookfl.node.peers.transport import PeerTransport
+from rookfl.node.reachability import NodeLostError, call_while_live
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.view import ClusterView
@@ -66,7 +68,7 @@ class ShardReducer:
     ) -> Accumulator:
         """`reports` gets an accumulator as soon as all but its `total` is complete."""
         reports = reports or asyncio.Future()
-        methods = [partial(self._fetch_slices, heads, parameter_count, reports)]
+        methods = [partial(self._fetch_live_slices, heads, parameter_count, reports)]
         if not is_sum_sliced(len(heads), parameter_count):
             methods.clear()
         # The whole checkpoints are too many bytes for a follower, whose result is optional.
@@ -84,6 +86,16 @@ class ShardReducer:
         if not reports.done():
             reports.set_result(accumulator)
         return accumulator
+
+    async def _fetch_live_slices(
+        self, heads: Sequence[ShardHead], parameter_count: int, reports: asyncio.Future[Accumulator]
+    ) -> Accumulator:
+        """Start again with other reducers and holders when one of the job's aggregators fails."""
+        while True:
+            instances = self._view.snapshot.get_active_aggregators(heads[0].job_id)
+            with contextlib.suppress(NodeLostError):
+                call = self._fetch_slices(heads, parameter_count, reports)
+                return await call_while_live(self._view, instances, call)
 
     async def _fetch_slices(
         self, heads: Sequence[ShardHead], parameter_count: int, reports: asyncio.Future[Accumulator]

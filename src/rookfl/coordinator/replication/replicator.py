@@ -4,9 +4,10 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import asynccontextmanager, nullcontext
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -22,7 +23,7 @@ from rookfl.node.peers.fetching import fetch_content, get_hedge_seconds
 from rookfl.node.peers.lifecycle import ListBlobs, PutBlob, RenewBlob
 from rookfl.node.peers.tasks import StoredVersion, StoreVersion
 from rookfl.node.peers.transport import PeerTransport
-from rookfl.node.reachability import send_probe
+from rookfl.node.reachability import call_while_live, send_probe
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.hedging import call_all, call_hedged
@@ -47,8 +48,18 @@ _MAX_CONCURRENT_TRANSFER_COUNT = 2
 # A version with fewer bytes does not wait for those of other jobs.
 _MIN_QUEUED_SIZE = 4 * 2**20
 
-# By coordinator name: the reply to `StoreVersion`.
-Confirmations = Mapping[str, asyncio.Task[StoredVersion]]
+
+class Confirmation(NamedTuple):
+    """A follower's reply to `StoreVersion`."""
+
+    task: asyncio.Task[StoredVersion]
+    repeat_request: Callable[[], Awaitable[StoredVersion]]
+    # The follower's instance, if it was live at the request.
+    live_instances: list[str]
+
+
+# By coordinator name.
+Confirmations = Mapping[str, Confirmation]
 
 
 class BlobWriteError(UnavailableError):
@@ -266,14 +277,6 @@ class BlobReplicator:
 
         The others fetch the blobs after the publication, which costs less than the optimizer.
         """
-
-        async def request_derivation(url: str) -> StoredVersion:
-            for _ in range(_MAX_DERIVATION_FACTOR):
-                if reply := await self._transport.call(url, request):
-                    return msgspec.msgpack.decode(reply, type=StoredVersion)
-            raise UnavailableError(f"{url} is still deriving the version")
-
-        request = msgspec.structs.replace(request, max_wait_seconds=self._view.timeout_seconds)
         urls, names = self._coordinator_urls, self._rank_names(job)
         majority = names[: len(names) // 2 + 1]
         has_failed_store = asyncio.get_running_loop().time() <= self._failed_at + _FAILURE_SECONDS
@@ -281,16 +284,30 @@ class BlobReplicator:
         # If most coordinators are late, more derivations would only delay them further.
         if not needs_all or self._view.snapshot.are_coordinators_overloaded:
             names = majority
-        return {name: start_task(request_derivation(urls[name])) for name in names[1:]}
+        confirmations, live_nodes = {}, self._view.snapshot.live_nodes
+        for name in names[1:]:
+            call = partial(self._request_derivation, urls[name], request)
+            instances = [key for key, node in live_nodes.items() if node.name == name]
+            confirmations[name] = Confirmation(start_task(call()), call, instances)
+        return confirmations
+
+    async def _request_derivation(self, url: str, request: StoreVersion) -> StoredVersion:
+        request = msgspec.structs.replace(request, max_wait_seconds=self._view.timeout_seconds)
+        for _ in range(_MAX_DERIVATION_FACTOR):
+            if reply := await self._transport.call(url, request):
+                return msgspec.msgpack.decode(reply, type=StoredVersion)
+        raise UnavailableError(f"{url} is still deriving the version")
 
     def _rank_names(self, job: Job) -> list[str]:
         """Return every coordinator's name, starting with this one's and the timely followers'."""
         snapshot, late_times = self._view.snapshot, self._get_recent_late_times()
-        ready_nodes = snapshot.get_ready_nodes()
+        ready_nodes, own_instance = snapshot.get_ready_nodes(), self._view.node.instance
         nodes = sorted(
             snapshot.rank_coordinators(job.job_id),
             key=lambda node: (
                 node.instance not in ready_nodes,
+                # This node may lead the job because that one cannot reach it.
+                own_instance in snapshot.heartbeats[node.name].unreachable_instances,
                 snapshot.get_impairment(node) is not None,
                 late_times.get(node.name, -math.inf),
             ),
@@ -321,26 +338,37 @@ class BlobReplicator:
 
         async def store_on(name: str) -> tuple[str, bytes]:
             node = self._view.snapshot.nodes.get(name)
+            confirmation = (confirmations or {}).get(name)
 
-            async def get_confirmation() -> set[str]:
-                assert confirmations is not None
-                stored = await asyncio.shield(confirmations[name])
+            async def get_confirmation(is_repeated: bool) -> set[str]:
+                assert confirmation is not None
+                task, repeat_request, _ = confirmation
+                await asyncio.wait([task])
+                stored = await (repeat_request() if is_repeated and has_failed(task) else task)
                 if stored.manifest_digest != record.manifest_digest:
                     logger.error("%s has derived another version %d", name, record.version)
                     raise UnavailableError(f"{name} has derived another version")
                 return {stored.instance}
 
             async def send_blobs() -> set[str]:
-                if name in (confirmations or ()):
+                if confirmation:
                     self._late_times[name] = loop.time()
                 return await self.store_blobs(name, job, publication)
 
-            methods = [get_confirmation, send_blobs]
-            [instances, *_] = await call_hedged(
-                lambda method: method(),
-                methods if name in (confirmations or ()) else methods[1:],
-                hedge_seconds=hedge_seconds,
-            )
+            # A sum fails while a failover moves its inputs, and the blobs' transfer may be slow.
+            methods: list[Callable[[], Coroutine[None, None, set[str]]]] = [
+                partial(get_confirmation, is_repeated=False),
+                send_blobs,
+                partial(get_confirmation, is_repeated=True),
+            ]
+            if confirmation:
+                # Each follower of a lost site would otherwise delay the next by `hedge_seconds`.
+                call = call_hedged(lambda method: method(), methods, hedge_seconds=hedge_seconds)
+                [instances, *_] = await call_while_live(
+                    self._view, confirmation.live_instances, call
+                )
+            else:
+                instances = await send_blobs()
             if node is None or instances != {node.instance}:
                 raise UnavailableError(f"{name} has restarted")
             return records.NODE_PREFIX + name, records.encode_record(node)

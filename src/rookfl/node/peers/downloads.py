@@ -34,6 +34,14 @@ class StageVersion(PeerRequest, frozen=True):
     record: VersionRecord
 
 
+class FindEntry(PeerRequest, frozen=True):
+    """To an aggregator. The reply is the `UpdateEntry` in the version's manifest, or nil."""
+
+    job_id: str
+    record: VersionRecord
+    pseudonym: str
+
+
 # A copy's version, the parent whose step sets its grid, and its kind.
 CopyFields = tuple[VersionRecord, VersionRecord | None, str]
 

@@ -337,7 +337,8 @@ class EtcdStore(MetadataStore):
     async def _read_page(self, index: int, key_range: KeyRange, revision: str) -> _RangeResponse:
         """Continue a transaction's read. The values at its revision cannot be stale or change."""
         # It is not a transaction: a compacted revision inside one makes the members diverge.
-        request = self._encode_read(key_range, 1) | {"revision": revision, "serializable": True}
+        request = self._encode_read(key_range, [key_range])
+        request |= {"revision": revision, "serializable": True}
         _, content = await self._post_request(index, "range", msgspec.json.encode(request))
         return msgspec.json.decode(content, type=_RangeResponse)
 
@@ -393,7 +394,7 @@ class EtcdStore(MetadataStore):
         ]
         ranges, count_key = transaction.read_ranges, {"key": self._encode_key(_FAILURE_COUNT_KEY)}
         read = [
-            *({"request_range": self._encode_read(item, len(ranges))} for item in ranges),
+            *({"request_range": self._encode_read(item, ranges)} for item in ranges),
             {"request_range": count_key},
         ]
         # Under its NOSPACE alarm, etcd refuses every transaction with a put.
@@ -421,17 +422,23 @@ class EtcdStore(MetadataStore):
     def _encode_range(self, start: str, end: str) -> dict[str, object]:
         return {"key": self._encode_key(start), "range_end": self._encode_key(end)}
 
-    def _encode_read(self, key_range: KeyRange, range_count: int) -> dict[str, object]:
-        """Limit the range to its share of a reply that has `range_count` ranges."""
+    def _encode_read(self, key_range: KeyRange, ranges: Sequence[KeyRange]) -> dict[str, object]:
+        """Limit the range to its share of a reply that has all `ranges`."""
+        share = _get_reply_weight(key_range) / sum(map(_get_reply_weight, ranges))
         value_size = key_range.max_value_size
         if value_size and self._has_oversized_values:
             value_size = MAX_TRANSACTION_SIZE
         entry_size = len(self._prefix.encode()) + _MAX_KEY_SIZE + value_size
         return self._encode_range(key_range.start, key_range.end) | {
-            "limit": max(1, _MAX_REPLY_SIZE // range_count // entry_size),
+            "limit": max(1, int(share * _MAX_REPLY_SIZE) // entry_size),
             "min_mod_revision": key_range.min_revision,
             "keys_only": not value_size,
         }
+
+
+def _get_reply_weight(key_range: KeyRange) -> int:
+    """A range without values needs few bytes. Each further page of another costs a round trip."""
+    return 8 if key_range.max_value_size else 1
 
 
 def _may_be_damaged(key_range: KeyRange, items: list[_KeyValue], header: _Header) -> bool:

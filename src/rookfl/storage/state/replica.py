@@ -70,7 +70,8 @@ class StateReplica:
         self._revision = self._sequence = 0
         # Of the last scan, the last read of all heartbeats, and the last accepted reply.
         self._scan_revision = self._heartbeat_revision = self._reply_revision = 0
-        self._scan_count = self._transactions_until_scan = 0
+        # The numbers of the last scan that has started, and of the last that has succeeded.
+        self._started_scan_count = self._scan_count = self._transactions_until_scan = 0
         self._needs_scan = True
         self._scan_lock = asyncio.Lock()
         # Its expiry ends the watch. None without a watch.
@@ -102,11 +103,13 @@ class StateReplica:
             scan_count, base_revision = self._scan_count, self._revision
             started_at = asyncio.get_running_loop().time()
             reply = await self._store.run_transaction(self._add_reads(writes, heartbeat_names))
+            earlier_scan_count = self._started_scan_count
             if can_follow and await self._wait_for_watch(reply, base_revision, started_at):
                 return Outcome(self._apply_reply(reply, heartbeat_names is None), reply.is_applied)
             async with self._scan_lock:
                 is_covered = reply.origin == self._origin and reply.revision <= self._scan_revision
-                if is_covered and self._scan_count > scan_count:
+                # A scan that started after the reply shows the write, whichever member served it.
+                if self._scan_count > (scan_count if is_covered else earlier_scan_count):
                     return Outcome({}, reply.is_applied)
                 outcome = await self._scan_state(Transaction(()), snapshot)
                 return outcome._replace(is_applied=reply.is_applied)
@@ -270,21 +273,26 @@ class StateReplica:
         # A record that one member's disk has damaged is intact on another, at the same revision.
         suspect_keys = {key for id_ in snapshot.unreadable_jobs for key in list_job_keys(id_)}
         known = {key: n for key, n in self._revisions.items() if key not in suspect_keys}
-        min_revision = min(self._revision, self._heartbeat_revision) + 1 if known else 0
+        # Apart, the heartbeats need one page instead of one for every 15 nodes.
+        heartbeat_size, job_size = map(records.get_max_value_size, (HEARTBEAT_PREFIX, JOB_PREFIX))
+        changed = [
+            KeyRange(STATE_PREFIX, _WATCH_START, heartbeat_size, self._heartbeat_revision + 1),
+            KeyRange(_WATCH_START, _WATCH_END, job_size, self._revision + 1),
+        ]
+        complete = [key_range._replace(min_revision=0) for key_range in changed]
         self._needs_scan, is_applied, is_reloaded = False, None, False
+        self._started_scan_count += 1
         try:
             while True:
-                state = KeyRange(STATE_PREFIX, _WATCH_END, 0)
-                max_size = records.get_max_value_size(JOB_PREFIX)
-                changed = state._replace(max_value_size=max_size, min_revision=min_revision)
-                transaction = dataclasses.replace(writes, read_keys=[state, changed])
+                ranges = [KeyRange(STATE_PREFIX, _WATCH_END, 0), *(changed if known else complete)]
+                transaction = dataclasses.replace(writes, read_keys=ranges)
                 reply = await self._store.run_transaction(transaction)
                 is_applied = reply.is_applied if is_applied is None else is_applied
                 revisions, changes = _split_scan(reply.entries)
                 if all(key in changes or known.get(key) == n for key, n in revisions.items()):
                     break
                 # etcd's revisions have moved backward, so the filter has omitted a change.
-                writes, min_revision, is_reloaded = Transaction(()), 0, True
+                writes, known, is_reloaded = Transaction(()), {}, True
         except BaseException:
             self._needs_scan = True
             raise
@@ -297,7 +305,7 @@ class StateReplica:
         self._revision = self._scan_revision = reply.revision
         self._heartbeat_revision = self._reply_revision = reply.revision
         self._sequence = next((e.version for e in reply.entries if e.key == SEQUENCE_KEY), 0)
-        self._scan_count += 1
+        self._scan_count = self._started_scan_count
         # This finds what the watch has missed, at a constant cost per transaction.
         self._transactions_until_scan = max(_MIN_TRANSACTIONS_PER_SCAN, len(revisions))
         return Outcome(changes, is_applied, is_scan=True)
