@@ -242,6 +242,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [int8-copy-biases-converged-model](bugs/int8-copy-biases-converged-model.md): The int8 copy biases a converged regression
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
+- [lost-sum-blocks-private-fleet](bugs/lost-sum-blocks-private-fleet.md): A lost sum blocks a secure private job whose fleet is within one cohort of its minimum
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays

@@ -17,7 +17,14 @@ from testkit.guides import run_guide
 from testkit.jobs import Job
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.operations import delete_job
-from testkit.secure_jobs import MODEL, SIZE, create_secure_config, lose_sum, wait_for_blocked_reason
+from testkit.secure_jobs import (
+    MODEL,
+    SIZE,
+    create_secure_config,
+    decline_round,
+    lose_sum,
+    wait_for_blocked_reason,
+)
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, poll_until
 from tests.integration.aggregator.invitations import invite_cohort, open_round
 
@@ -186,3 +193,23 @@ async def test_retry_with_new_devices_includes_a_holder_with_an_empty_disk(clust
 
     with expect_bug():
         assert manifest.secure.descriptor.holder_indices == [0, 1, 2, 3]
+
+
+@mark_known_bug("lost-sum-blocks-private-fleet")
+async def test_devices_that_the_holders_admit_after_a_lost_sum_are_invited(cluster, transport):
+    privacy = PrivacyConfig(50, 1e-6, round_count=9, min_separation=2)
+    job = await create_job(Job(cluster, transport), privacy)
+    await publish_zeros(job, 1)
+    first_devices = job.devices
+    job.replace_devices()
+    await lose_sum(job)
+    status, _ = await decline_round(job)
+    assert "in one of 2 consecutive sums, even lost ones" in status.blocked_reason
+
+    job.devices = first_devices
+    await job.operator.resume_job(job.job_id)
+    opening = asyncio.create_task(job.open_round())
+    await asyncio.wait([opening], timeout=5)
+
+    with expect_bug():
+        assert not opening.cancel()

@@ -181,9 +181,12 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
         return None
     version = job.latest.version
     if counts.listed_device_count:
+        rules = "a device is in at most one sum of a model"
+        if (privacy := job.config.privacy) and privacy.separation > 1:
+            rules += f", and in one of {privacy.separation} consecutive sums, even lost ones"
         return (
-            f"too few devices are left for version {version}, because a device is in at most one "
-            "sum of a model; the job continues when other devices join, or with a lower quorum"
+            f"too few devices are left for version {version}, because {rules}; "
+            "the job continues when other devices join, or with a lower quorum"
         )
     reason = (
         f"too many devices decline version {version}, because the key holders cannot show that "
