@@ -111,6 +111,6 @@ These runs alternated on one set of machines, whose hosts took 9% to 18% of the 
 | The simulator's peak utilization | 1.00, 0.99, 1.00 | 0.96, 0.94, 0.93 |
 | CPU-seconds that the machine waited for its host | 41, 2, 20 | 6, 10, 2 |
 
-The times to target overlap, and the goals of 170 s and no failed check-in are missed. The cause of the remaining failures was not examined.
+The times to target overlap, and the goals of 170 s and no failed check-in are missed. The remaining failures are probably [the refusals of selectors that lack a core](bugs/selector-refuses-after-a-pause.md).
 After 23 s, 28 rounds would have to take 5.2 s each, but from round 5 on none was open for less than that.
 At a quarter of the size, handshakes were a third of the simulator's time and training a ninth. No function of the SDK had 2%, so it is unchanged.

@@ -20,4 +20,8 @@ All were the selector's own refusals, in two bursts.
 **On 32 cores,** [1,613 to 2,644 check-ins still failed](../opening-order.md#one-machine), against 20,704 to 62,747 at deead80c, with other changes too. A first contact costs 0.9 to 1.2 ms here, so its four selectors need up to three quarters of a core each, on a machine that the simulator saturates.
 A selector that gets less than that still refuses the excess, as [designed](../selectors.md). One pair of runs with pauses, on cores that other work saturated, had thousands of failures with either version.
 
+A later pair of runs on four shared cores, with one selector and 750 invited, printed every failure. With 333 new phones a second, none of 99,151 check-ins failed. With 667, the full size's rate per selector, 21,470 of 201,521 did.
+**Every one was a handshake that the selector had refused, and none was an invited phone's.** In the 90 s that I read, its process computed for two thirds of the time, and its loop waited for a core for another fifth, so it had no spare capacity.
+The failures on 32 cores are therefore most likely the same shedding, in the seconds when the simulator takes a selector's core. They were not printed there. More selectors, or cores of their own, avoid them.
+
 **Test.** `test_first_contacts_that_arrive_during_a_pause_are_served` in `tests/unit/http_server/test_admission.py`.
