@@ -66,3 +66,7 @@ this does not exclude a fault of theirs at full size. My first guess, a kernel t
 
 The benchmark hid both causes. It measured the simulator only after the ramp-up, so the stalled run reported a utilization of 0 and counted as valid. It did not measure the readers at all. Both now count.
 In one sample at 310 reads a second, the reader used twice the selector's CPU time. The servers' own limit needs readers on other cores, and is not measured.
+
+### With 0.7.0
+
+The stalls of the first table were never repeated with the benchmark's later measurements. **Does the full-size job still stall on an idle machine of 32 cores, and is its simulator saturated then?**

@@ -481,3 +481,8 @@ No log says what that store waited for, and I did not reproduce it.
 
 The logs of that loss showed [two floods and a repeated transfer](late-replies.md#the-second-count), which are now fixed. A sixth of the cohorts has neither, and one machine cannot run 95 nodes with 39,000 invited.
 **With these fixes, how long do the 24 jobs wait after the loss of the region with two coordinators, and what for?** That needs the portfolio's machines: one shorter run with profiles, and a whole one that is verified.
+
+## The fourteenth question
+
+No secure job has run with 6,000 invited and a model of 8 MB, and one machine lacks the cores to mask 3,600 such updates beside the servers. **Does it publish, and how long are its rounds?**
+That needs the main job's machines, and four more for the key holders.
