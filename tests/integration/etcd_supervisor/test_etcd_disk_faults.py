@@ -584,8 +584,9 @@ async def test_cluster_starts_after_power_loss_without_its_best_log(create_group
         group.spawn_members(2)
         group.members[2]._promote_member = lambda _: asyncio.sleep(0)
         await wait_until(group.get_directory(2).has_etcd_data)
-    await group.kill_members(0, 1, 2)
-    # The log of member 2 is not suspect, and of equal logs its name comes first.
+    # As the last survivor, member 2 could append an entry for which the others would wait.
+    await group.kill_members(2, 0, 1)
+    # Of equal logs, that of member 2 comes first.
     for path, content in zip(paths[:2], locked_markers, strict=False):
         path.write_bytes(content)
     if defect in ("exit", "signal"):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import subprocess
+import time
 from pathlib import Path
 
 import aiohttp
@@ -201,22 +202,22 @@ async def test_job_is_read_while_another_program_has_filled_two_disks(stopped_cl
                     while file.write(bytes(2**20)):
                         pass
 
-        # The cluster's own heartbeats grow the database too, but only by a page at a time.
-        endpoint = cluster.read_node_config(cluster.coordinator_names[2]).etcd_endpoints[0]
-        await asyncio.to_thread(fill_disks)
-        async with aiohttp.ClientSession(endpoint) as session:
-            await session.post("/v3/kv/put", json={"key": "AAAA", "value": "AAAA" * 2**17})
-
-        def has_etcd_exited():
-            fill_disks()
+        def has_majority_exited():
             return all("exited with code" in read_log(cluster, name) for name in names)
 
-        with contextlib.suppress(TimeoutError):
-            await wait_until(has_etcd_exited, timeout_seconds=60)
-        url = f"{cluster.operator_urls[2]}/v1/jobs/{job.job_id}"
-        reply = await send_request(transport, "GET", url, cluster.operator_token, None, None, False)
+        endpoint = cluster.read_node_config(names[0]).etcd_endpoints[2]
+        async with aiohttp.ClientSession(endpoint, timeout=aiohttp.ClientTimeout(1)) as session:
+            deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+            while not has_majority_exited() and time.monotonic() < deadline:
+                await asyncio.to_thread(fill_disks)
+                # Heartbeats grow the database too, but only by a page at a time.
+                with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                    await session.post("/v3/kv/put", json={"key": "AAAA", "value": "AAAA" * 2**14})
+                await asyncio.sleep(0.2)
+        # A single read can succeed between a restart of etcd and its next exit.
         with expect_bug():
-            assert reply.status == 200
+            assert not has_majority_exited()
+        await job.operator.get_job(job.job_id)
 
 
 async def test_nodes_short_of_disk_say_so_and_get_no_work(stopped_cluster, transport):
