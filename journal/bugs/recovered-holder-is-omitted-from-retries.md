@@ -15,6 +15,7 @@ It covers the first retry of a job whose devices prefetch, as a full-size one's 
 | Always include the holder | Every device of the earlier attempt declines. A fleet of about one cohort then stays blocked until a rollback, after a single fault. |
 | Include it, and omit it after a missed quorum | A single fault then costs such a fleet an attempt, to save one after two faults. |
 | Include it if few members' `completed_round_id` is from this base | It was thought exact, and is not. A device stores the counts before it uploads, so after failed uploads the whole cohort would decline every retry. It needs the previous option too. |
+| A device accepts one changed count if the other three are unchanged | It is unsafe, by this history on paper. Holder 0 endorses the first list, and loses its disk. Holder 3 states its unchanged count for the retry, and then endorses the first list too, as does a dishonest holder 1. Holders 0, 1 and 2 endorse the retry, and both sums are released. |
 | The holder states its old count again, once all three peers prove that they have endorsed no list of that base | It would fix every fleet. Each peer must also end its attempts on that base first, and the proofs need a new signed message. |
 
 A small fleet needs its earlier devices, so only the last option helps it. Until the next version, the [manual](../../docs/key-holders.md#restarts-and-disks) says to restart no other holder.
