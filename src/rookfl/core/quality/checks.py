@@ -165,7 +165,9 @@ def conclude_check(
             return group in measured and oldest_version <= rise.previous_version
         # A group with a small share has been tested in its pool.
         counts = sums.get(rise.group, {}).get(rise.metric, ScoreCounts())
-        return counts.scored_count >= config.min_metric_group_size
+        has_scores = counts.scored_count >= config.min_metric_group_size
+        # Scores that suggest harm and are too few for a regression refute nothing.
+        return has_scores and not paired_scores.suggests_harm(counts)
 
     if is_tested(state.alert):
         state = structs.replace(state, alert=None)

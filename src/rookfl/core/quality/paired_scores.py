@@ -252,9 +252,13 @@ def has_improved(metrics: Mapping[str, ScoreCounts]) -> bool:
     )
 
 
+def suggests_harm(counts: ScoreCounts) -> bool:
+    """Return whether the scores have the net share of a harmed group, even if they are too few."""
+    return counts.discount_noise(_HOLD_SIGNIFICANCE).net_share > _MIN_NET_SHARE
+
+
 def _has_worsened(counts: ScoreCounts) -> bool:
-    net_share = counts.discount_noise(_HOLD_SIGNIFICANCE).net_share
-    return net_share > _MIN_NET_SHARE or _is_mostly_worse(counts)
+    return suggests_harm(counts) or _is_mostly_worse(counts)
 
 
 def _is_mostly_worse(counts: ScoreCounts) -> bool:

@@ -375,6 +375,15 @@ def test_rise_among_apps_that_cannot_evaluate_is_an_alert(can_others_evaluate):
     assert "can_evaluate" in job.state.alert.cause
 
 
+@pytest.mark.parametrize(("min_size", "unharmed_count"), [(2, 0), (10, 1)])
+def test_rise_whose_few_scores_suggest_harm_is_an_alert(min_size, unharmed_count):
+    cells = [Cell("en", 96, harm=3, can_evaluate=False), Cell("en", 3, harm=3)]
+    cells.append(Cell("en", unharmed_count))
+    job = run_fleet(cells, last_version=ONSET + 15, settings={"min_metric_group_size": min_size})
+    assert (job.job.state, job.state.alert.previous_version) == ("running", ONSET - 1)
+    assert "too few" in job.state.alert.cause
+
+
 def test_regression_that_is_found_during_a_pause_is_unseen():
     job = run_fleet([Cell("en", 50, harm=10)], last_version=ONSET + 4)
     assert job.job.regression is None
