@@ -483,6 +483,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [impaired-coordinator-wins-election](bugs/impaired-coordinator-wins-election.md): An impaired coordinator won an election, and then handed all its jobs to one successor
 - [imprecise-secure-version-is-unmarked](bugs/imprecise-secure-version-is-unmarked.md): A secure version with a large rounding error has no mark
 - [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
+- [inconclusive-check-clears-rise](bugs/inconclusive-check-clears-rise.md): A check whose few scores showed harm ended with neither a pause nor an alert
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [installed-keras-app-refuses-new-job](bugs/installed-keras-app-refuses-new-job.md): Installed apps refused the files of the new Keras and PyTorch adapters
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
