@@ -9,5 +9,6 @@ An independent tester (a model) had a locale with 10% of the devices decline, an
 **Fix.** The refusal names the least share, in hundredths, with which that evaluation passes. It finds the value by running the gate, so the two cannot differ. It names none if a tested group's scores fail, since that share would hide harm.
 
 **Cost.** A refusal runs the gate's rules up to eight more times.
+The tester's script still fails, because it requires 0.11 to pass. The refusal names 0.15 for its fleet, and the test checks that the named value passes.
 
 **Test.** `test_named_share_omits_a_group_without_scores_but_no_harmed_one` in `tests/unit/core/quality/test_gate_coverage.py`.
