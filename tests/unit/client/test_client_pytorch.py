@@ -8,6 +8,7 @@ import pytest
 import torch
 from msgspec import structs
 from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 from rookfl.client.flower import save_parameters
 from rookfl.client.pytorch import (
@@ -261,7 +262,11 @@ class TemperatureLayer(nn.Linear):
 
 
 @pytest.mark.parametrize("ignore_missing", [False, True])
-@pytest.mark.parametrize("wrap", [lambda layer: layer, nn.Sequential], ids=["root", "nested"])
+@pytest.mark.parametrize(
+    "wrap",
+    [lambda layer: layer, nn.Sequential, lambda layer: nn.Sequential(checkpoint_wrapper(layer))],
+    ids=["root", "nested", "renamed"],
+)
 def test_extra_state_is_loaded_and_averaged(tmp_path, wrap, ignore_missing):
     save_module(wrap(TemperatureLayer(3.0)), tmp_path / "model")
     model = import_model((tmp_path / "model").read_bytes())

@@ -147,11 +147,12 @@ def load_module(
 
 def _set_extra_states(module: torch.nn.Module, state: _State, targets: _State) -> None:
     loaded_ids = set(map(id, targets.values()))
-    for prefix, submodule in module.named_modules():
-        tensor = state.get(f"{prefix}._extra_state".removeprefix("."))
-        has_setter = type(submodule).set_extra_state is not torch.nn.Module.set_extra_state
-        if has_setter and id(tensor) in loaded_ids:
-            submodule.set_extra_state(tensor)
+    names = [name for name in state if name.endswith("_extra_state")]
+    if loaded := {name: state[name] for name in names if id(state[name]) in loaded_ids}:
+        # A wrapper's hooks rename its tensors, so only `load_state_dict` finds each owner.
+        whole_state = module.state_dict(keep_vars=True)
+        whole_state.update(loaded)
+        module.load_state_dict(whole_state, strict=False)
 
 
 def add_proximal_gradient(module: torch.nn.Module, model: Tensors, proximal_mu: float) -> None:
