@@ -232,6 +232,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 ## Open bugs
 
+- [batch-statistics-lag-behind-weights](bugs/batch-statistics-lag-behind-weights.md): Batch normalization's statistics lag behind the amplified weights
 - [class-of-few-rounds-is-lost](bugs/class-of-few-rounds-is-lost.md): The default optimizer loses a class that most rounds lack
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
@@ -243,6 +244,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
 - [lost-sum-blocks-private-fleet](bugs/lost-sum-blocks-private-fleet.md): A lost sum blocks a secure private job whose fleet is within one cohort of its minimum
+- [moving-variance-omits-differences-between-devices](bugs/moving-variance-omits-differences-between-devices.md): A moving variance omits the differences between devices
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
@@ -302,7 +304,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [backup-omits-artifact-silently](bugs/backup-omits-artifact-silently.md): A withdrawal during a backup left a release without its artifact
 - [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 - [base-repeats-despite-other-devices](bugs/base-repeats-despite-other-devices.md): A secure job repeated its base although its fleet had enough other devices
-- [batch-statistics-lag-behind-weights](bugs/batch-statistics-lag-behind-weights.md): Batch normalization's statistics lagged behind the amplified weights
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
 - [blocked-job-loses-its-guards](bugs/blocked-job-loses-its-guards.md): A job with an unreadable record lost its flags, its served model and its arm
 - [blocked-job-prevents-complete-withdrawal](bugs/blocked-job-prevents-complete-withdrawal.md): An unrelated blocked job prevented the withdrawal of a complete release

@@ -102,6 +102,16 @@ No GPU could be obtained, so **it has run only on a CPU, for one round of the sm
 The only run that kept the target is [that of 1e68de7](large-lstm.md#the-runs), with 36 rounds and 722 s. If today's defaults need 1.14 times those rounds, as the small LSTM does against d4def0b,
 then 41 rounds at the 11.9 s of the last cluster run take about 490 s. That is an estimate. 360 s would need 30 such rounds.
 
+**With format 7 it reaches its target of 15.9 at version 45.** This is one run of `lstm-large` with seed 31 at commit 1538b071, with complete rounds on the virtual clock. It is the job of `python -m benchmarks.release_comparison.curve lstm-large 31 100`, run as a `ParallelJob` on five CPU processes.
+
+| Version | 5 | 10 | 20 | 30 | 40 | 44 | **45** | 50 |
+|---|---|---|---|---|---|---|---|---|
+| Accuracy | 10.01 | 13.05 | 14.51 | 15.44 | 15.80 | 15.896 | **15.95** | 16.10 |
+| Seconds | 73 | 119 | 221 | 358 | 499 | 563 | **582** | 707 |
+
+It kept the target for six versions, was still rising by 0.03 per round, and was stopped there. Devices moved 452 GB until version 45. No update was rejected, and no attempt abandoned.
+So the estimate was 4 rounds too low, and the goal of 360 s is missed by 60%. Version 20 is 0.6 behind [the two cluster runs](large-lstm.md#the-runs), whose rounds were longer. The baseline of 18.90 has not converged, so the true gap is larger.
+
 ## The deep model
 
 `python -m benchmarks.generality.regression OUTPUT 8821-tiers-0-lstm` gives 49.90 at 5ce8351d, against a baseline of 53.32. The `observable-oracle` arm has 51.65 with the same optimizer, in one run.

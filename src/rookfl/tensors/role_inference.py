@@ -24,19 +24,16 @@ _MAX_MASK_FILL = -9984
 _MIN_MASKED_FRACTION = 1 / 8
 
 # The patterns match the result of `normalize_name`.
-_MOVING_MOMENT = re.compile(
+_STATISTIC = re.compile(
     r"\b(running|moving|ema) (mean|var|variance|std|stddev)$"  # PyTorch, Keras, MXNet
     r"|\bbatch stats\b"  # Flax
     r"|\bbatch norm(\dd)? \d+ w [12]$"  # Paddle
     r"|\b(mean|var) ema (average|hidden)$"  # Haiku
     r"|\bbatch normalization( \d+)? vars [23]$"  # Keras 3's weight files
+    r"|\b(cluster size|embed avg|ema w)$"  # The moving averages of a vector quantizer
+    r"|(observer|post process|fake quant|quantizer) +(min val|max val|amax)$"
     # Flax NNX, Paddle and Keras's `Normalization`
     r"|(\bbn\d*|norm(alization)?\d*)( \d+)? +(mean|var|variance)$|  (mean|variance)$"
-)
-_STATISTIC = re.compile(
-    _MOVING_MOMENT.pattern
-    + r"|\b(cluster size|embed avg|ema w)$"  # The moving averages of a vector quantizer
-    r"|(observer|post process|fake quant|quantizer) +(min val|max val|amax)$"
 )
 _VARIANCE = re.compile(
     r"(?<!log )\b(var|variance|std|stddev)( ema (average|hidden))?$|\bbatch norm(\dd)? \d+ w 2$"
@@ -100,11 +97,6 @@ def infer_buffer_role(name: str, tensor: NDArray[Any]) -> TensorRole:
 
 def is_statistic(name: str) -> bool:
     return _STATISTIC.search(normalize_name(name)) is not None
-
-
-def is_moving_moment(name: str) -> bool:
-    """Return whether `name` is that of a normalization's mean or variance."""
-    return _MOVING_MOMENT.search(normalize_name(name)) is not None
 
 
 def get_lower_bound(name: str, role: TensorRole, model: Tensors) -> float | None:

@@ -62,7 +62,5 @@ class Format6Derivation(Derivation):
     advance_learning_state = staticmethod(advance_learning_state)
     decode_sum = staticmethod(partial(secure_rounds.decode_sum, filter_type=NoiseFilter))
     apply_mean_delta = staticmethod(
-        partial(
-            model_step.apply_mean_delta, create_optimizer=_create_optimizer, amplifies_moments=False
-        )
+        partial(model_step.apply_mean_delta, create_optimizer=_create_optimizer)
     )

@@ -17,7 +17,6 @@ from rookfl.core.optimizer_interface import (
     Vector,
 )
 from rookfl.core.optimizers import dispatch
-from rookfl.core.optimizers.moving_moments import amplify_moving_moments
 from rookfl.core.optimizers.whitened import convert_to_adaptive, scale_state
 from rookfl.core.privacy.optimizer import PrivateOptimizer
 from rookfl.core.records.evaluation import Evaluation
@@ -104,28 +103,23 @@ def apply_mean_delta(
     config: JobConfig,
     model: Tensors,
     roles: Roles,
-    state: Tensors,
     *arguments: Any,
     create_optimizer: Callable[[JobConfig], ServerOptimizer] = create_optimizer,
-    amplifies_moments: bool = True,
     **options: Any,
 ) -> tuple[Tensors, Tensors]:
     """Return the next model and optimizer state. Raises `OptimizerError`.
 
-    The other arguments are those of `compute_steps`, from `mean_delta` on.
+    The other arguments are those of `compute_steps`, from `state` on.
     """
     schema = get_trained_schema(model, roles)
-    steps, next_state = compute_steps(
-        create_optimizer, schema, config, model, roles, state, *arguments, **options
+    steps, state = compute_steps(
+        create_optimizer, schema, config, model, roles, *arguments, **options
     )
-    if amplifies_moments and isinstance(get_effective_optimizer(config), AdaptiveConfig):
-        moment_steps, moment_state = amplify_moving_moments(model, roles, steps, state)
-        steps, next_state = steps | moment_steps, next_state | moment_state
     return model | {
         name: add_step(name, tensor, restrict_step(name, model, roles, steps[name]))
         for name, tensor in model.items()
         if roles[name] != "frozen"
-    }, next_state
+    }, state
 
 
 def compute_steps(

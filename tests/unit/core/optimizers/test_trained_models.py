@@ -72,7 +72,34 @@ def measure_statistics_lag(momentum):
     return 100 * (current - stored)
 
 
+@mark_known_bug("batch-statistics-lag-behind-weights")
 def test_batch_statistics_match_the_weights():
     # These are the defaults of PyTorch and of Keras.
     assert measure_statistics_lag(momentum=0.1) < 3
-    assert measure_statistics_lag(momentum=0.01) < 3
+    lag = measure_statistics_lag(momentum=0.01)
+    with expect_bug():
+        assert lag < 3
+
+
+@mark_known_bug("moving-variance-omits-differences-between-devices")
+def test_moving_variance_covers_a_feature_that_is_constant_per_device():
+    torch.manual_seed(0)
+    layer = torch.nn.BatchNorm1d(2, affine=False)
+    model = {name: tensor.numpy().copy() for name, tensor in layer.state_dict().items()}
+    job = InProcessJob(model, DEVICE_COUNT, optimizer={})
+
+    def train_device():
+        layer.load_state_dict({name: torch.tensor(x) for name, x in job.model.items()})
+        inputs = torch.randn(4, 16, 2)
+        inputs[..., 1] = torch.randn(())
+        for batch in inputs:
+            layer(batch)
+        state = layer.state_dict()
+        return {name: np.array(state[name].numpy() - x, "f4") for name, x in job.model.items()}
+
+    for _ in range(20):
+        job.publish_round([train_device() for _ in range(DEVICE_COUNT)], [64] * DEVICE_COUNT)
+    # Over the fleet, both features have the variance 1.
+    assert 0.8 < job.model["running_var"][0] < 1.2
+    with expect_bug():
+        assert 0.5 < job.model["running_var"][1] < 2
