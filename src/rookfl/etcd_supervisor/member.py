@@ -291,6 +291,7 @@ class EtcdMember:
     async def _run_member(self, arguments: list[str], lock: MarkerLock) -> None:
         witness, output, start_time = self._witness, EtcdOutput(), time.monotonic()
         witness.is_counting, self._is_resigning, self._rejoin_reason = True, False, ""
+        witness.record_etcd_start()
         try:
             async with asyncio.TaskGroup() as group:
                 run = run_etcd(self._binary, arguments, output, (lock.descriptor,))
@@ -309,10 +310,13 @@ class EtcdMember:
                     or witness.is_disk_behind
                     or self._is_resigning
                     or self._rejoin_reason
+                    or witness.streams.has_stalled_stream
                     or not witness.is_writable
                     or lock.holder.returncode is not None
                 ):
                     await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
+                if witness.streams.has_stalled_stream:
+                    _logger.info("etcd restarts to reconnect to its peers after a partition")
                 for task in tasks:
                     task.cancel()
         finally:

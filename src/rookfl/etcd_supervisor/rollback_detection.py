@@ -8,6 +8,7 @@ acknowledged log entries. Counters are comparable only within one cluster.
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, TypeVar
@@ -23,6 +24,7 @@ from rookfl.etcd_supervisor.host_counter import HostCounter
 from rookfl.etcd_supervisor.log_checkpoint import LostLogError, advance_checkpoint, is_log_intact
 from rookfl.etcd_supervisor.log_position import read_log_position
 from rookfl.etcd_supervisor.member_state import MemberDirectory
+from rookfl.etcd_supervisor.stalled_streams import StreamMonitor
 from rookfl.etcd_supervisor.start_order import LogPosition, StartStatus, has_suspect_voter
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.peers.transport import send_peer_request
@@ -50,6 +52,8 @@ class WitnessMessage(Struct, frozen=True):
     cluster_id: str | None
     # Release 0.6.0 sends none, and starts etcd without regard to the others' logs.
     start_status: StartStatus = StartStatus(is_running=True)
+    # It changes at each start of the sender's node or etcd. Release 0.6.0 sends none.
+    run_id: str | None = None
 
 
 class Witness:
@@ -79,6 +83,8 @@ class Witness:
         self.log_position: LogPosition | None = None
         self.is_etcd_running = False
         self.has_etcd_failed = False
+        self.streams = StreamMonitor()
+        self._run_id = secrets.token_hex(8)
         self.is_counting = False
         # False while the state cannot be stored. etcd must stop: no counter would cover its writes.
         self.is_writable = True
@@ -198,6 +204,10 @@ class Witness:
         for _ in range(2):
             await self._store_state(is_verified=True)
 
+    def record_etcd_start(self) -> None:
+        self._run_id = secrets.token_hex(8)
+        self.streams.reset_streams()
+
     def propose_cluster_id(self) -> str:
         return _NEW_CLUSTER_PREFIX * self._is_founder + secrets.token_hex(16)
 
@@ -263,6 +273,8 @@ class Witness:
             self._merge_message(reply)
             if self._is_listed(reply) and not self._is_of_other_cluster(reply):
                 replies[name] = reply
+                member_count = len(self._config.coordinators)
+                self.streams.record_reply(name, reply.run_id, time.monotonic(), member_count)
 
         peers = [item for item in self._config.coordinators.items() if item[0] != self._config.name]
         await asyncio.gather(*(exchange_with_peer(name, url) for name, url in peers))
@@ -288,7 +300,7 @@ class Witness:
             # even with --bootstrap.
             self._merge_counters(dict.fromkeys(coordinators.keys() - self._witnessed.keys(), 1))
         name, cluster_id = self._config.name, self._stored.cluster_id
-        sender = coordinators, name, cluster_id, self.get_start_status()
+        sender = coordinators, name, cluster_id, self.get_start_status(), self._run_id
         return msgspec.json.encode(
             WitnessMessage(self._witnessed, self._etcd_url, is_durable, *sender)
         )

@@ -1,0 +1,52 @@
+"""After a long partition, only an isolated member restarts its etcd."""
+
+import pytest
+
+from rookfl.etcd_supervisor import stalled_streams
+from rookfl.etcd_supervisor.stalled_streams import StreamMonitor
+from tests.integration.etcd_supervisor import member_group
+from tests.integration.etcd_supervisor.member_group import wait_until
+
+create_group = member_group.create_group
+
+
+@pytest.mark.parametrize(
+    ("peer_names", "silent_names", "restarted_names", "silent_seconds", "is_stalled"),
+    [
+        ("ab", "ab", "", 60, True),
+        ("ab", "ab", "a", 60, True),
+        ("ab", "ab", "ab", 60, False),
+        ("ab", "ab", "", 8, False),
+        ("ab", "a", "", 60, False),
+        ("abcd", "abc", "", 60, True),
+        ("abcd", "ab", "", 60, False),
+    ],
+)
+def test_streams_are_stalled_after_an_isolation_from_a_running_etcd(
+    peer_names, silent_names, restarted_names, silent_seconds, is_stalled
+):
+    monitor = StreamMonitor()
+    for now in range(silent_seconds + 3):
+        for name in peer_names:
+            if not (name in silent_names and 0 < now < silent_seconds):
+                run_id = "second" if now and name in restarted_names else "first"
+                monitor.record_reply(name, run_id, now, len(peer_names) + 1)
+        assert monitor.has_stalled_stream == (is_stalled and now >= silent_seconds)
+    monitor.reset_streams()
+    assert not monitor.has_stalled_stream
+
+
+async def test_isolated_member_restarts_its_etcd_and_keeps_its_data(create_group):
+    group = await create_group()
+    await group.wait_for_reports(2)
+    member_id, process = await group.get_member_id(2), group.find_etcd_process(2)
+    # The last replies that member 2 has received are from before a partition.
+    replies = group.members[2]._witness.streams._last_replies
+    await wait_until(lambda: len(replies) == 2)
+    for name, (reply_time, run_id) in replies.items():
+        replies[name] = reply_time - 2 * stalled_streams._MIN_ISOLATION_SECONDS, run_id
+
+    await wait_until(lambda: group.find_etcd_process(2) not in (None, process))
+    await group.wait_for_voters(2)
+    assert await group.get_member_id(2) == member_id
+    await group.assert_recovered(2)
