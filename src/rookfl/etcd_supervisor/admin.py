@@ -53,6 +53,7 @@ class MemberStatus(Struct, frozen=True):
     version: str = ""
     leader_id: str | None = field(name="leader", default=None)
     is_learner: bool = field(name="isLearner", default=False)
+    applied_index: int = field(name="raftAppliedIndex", default=0)
     database_bytes: int = field(name="dbSize", default=0)
     used_bytes: int = field(name="dbSizeInUse", default=0)
     # The alarms of every member, such as `memberID:1 alarm:NOSPACE`, and the lack of a leader.

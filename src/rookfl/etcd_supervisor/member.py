@@ -23,7 +23,7 @@ from rookfl.etcd_supervisor.damage import DamageDetector
 from rookfl.etcd_supervisor.defragmentation import EtcdSpace
 from rookfl.etcd_supervisor.divergence import wait_for_divergence
 from rookfl.etcd_supervisor.exit_marker import MarkerLock, lock_marker
-from rookfl.etcd_supervisor.member_state import TWO_COORDINATORS_ADVICE, MemberDirectory
+from rookfl.etcd_supervisor.member_state import TWO_COORDINATORS_ADVICE, MemberDirectory, VoterList
 from rookfl.etcd_supervisor.process import EtcdOutput, create_etcd_arguments, run_etcd
 from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness, WitnessMessage
 from rookfl.etcd_supervisor.start_order import has_suspect_voter, list_preferred_voters
@@ -33,6 +33,7 @@ from rookfl.node.sessions import create_session
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_RESTART_DELAY_SECONDS = 10.0
 _LOG_INTERVAL_SECONDS = 5.0
+_VOTER_INTERVAL_SECONDS = 1.0
 _MOVED_LEARNER_REASON = "the learner has moved, and cannot be promoted"
 _CHANGED_DISK_REASON = (
     "the host has rebooted, the container is new, or the data directory was copied, "
@@ -233,12 +234,19 @@ class EtcdMember:
 
     def _check_witness_count(self, peers: _Peers, reason: str) -> None:
         """Refuse if this member and the absent ones are a majority, whose writes no peer saw."""
-        absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
-        if absent_names and 1 + len(absent_names) > len(self._config.coordinators) // 2:
-            raise MembershipError(
-                f"{reason}, and only {sorted(absent_names)} can show that the disk is current; "
-                "start one of them, with an empty data directory if its disk is lost"
-            )
+        for names in set(self._config.coordinators), self._get_voter_names(peers):
+            absent_names = names - {self._config.name, *peers}
+            if absent_names and 1 + len(absent_names) > len(names) // 2:
+                raise MembershipError(
+                    f"{reason}, and only {sorted(absent_names)} can show that the disk is current; "
+                    "start one of them, with an empty data directory if its disk is lost"
+                )
+
+    def _get_voter_names(self, peers: _Peers) -> set[str]:
+        """Return the most recent list. Release 0.6.0 keeps none."""
+        lists = filter(None, [self._witness.voters, *(reply.voters for reply in peers.values())])
+        voters = max(lists, default=None)
+        return set(voters.names if voters else self._config.coordinators)
 
     def _is_start_ordered(self, peers: _Peers) -> bool:
         statuses = [self._witness.get_start_status(), *(p.start_status for p in peers.values())]
@@ -248,11 +256,13 @@ class EtcdMember:
         """No counter covers the last writes, so the majority with the best logs elects first."""
         witness, own_name = self._witness, self._config.name
         self._check_witness_count(peers, _SUSPECT_LOG_REASON)
+        if own_name not in (voter_names := self._get_voter_names(peers)):
+            return
         await witness.load_log_position()
-        statuses = {name: reply.start_status for name, reply in peers.items()}
+        statuses = {name: peers[name].start_status for name in voter_names & peers.keys()}
         statuses[own_name] = structs.replace(witness.get_start_status(), is_running=False)
         names = list_preferred_voters(own_name, statuses)
-        if len(names) <= len(self._config.coordinators) // 2:
+        if len(names) <= len(voter_names) // 2:
             return
         try:
             await self._create_admin([peers[name].etcd_url for name in names]).commit_empty_entry()
@@ -302,6 +312,7 @@ class EtcdMember:
                     self._detect_removal(output),
                     self._compare_data(),
                     self._report_log_position(),
+                    self._track_voters(),
                 )
                 tasks = [process, *map(group.create_task, steps)]
                 # A witness that was unreachable at the start can still show that the disk is old.
@@ -361,6 +372,7 @@ class EtcdMember:
                     proposed_id = self._witness.propose_cluster_id()
                     cluster_id = await local_admin.establish_cluster_id(proposed_id)
                     await self._witness.record_cluster_id(cluster_id)
+                await self._update_voters()
                 await self._witness.record_voter()
                 break
             except (MembershipError, OSError) as error:
@@ -374,6 +386,19 @@ class EtcdMember:
         # The evidence is in memory before it is written, and that stops etcd.
         with contextlib.suppress(OSError):
             await self._witness.mark_disk_behind()
+
+    async def _track_voters(self) -> None:
+        while True:
+            await asyncio.sleep(_VOTER_INTERVAL_SECONDS)
+            if self.is_voting:
+                with contextlib.suppress(MembershipError):
+                    await self._update_voters()
+
+    async def _update_voters(self) -> None:
+        admin = self._create_admin([self._member.client_listener.url])
+        status, members = await admin.get_status(), await admin.list_members()
+        names = sorted(self._get_member_name(item) for item in members if not item.is_learner)
+        self._witness.voters = VoterList(status.applied_index, tuple(names))
 
     async def _report_log_position(self) -> None:
         """It shows a waiting member that it does not need the log of a failed one."""

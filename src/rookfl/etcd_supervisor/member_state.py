@@ -27,6 +27,14 @@ _LEGACY_FIELD_COUNT = 4
 _logger = logging.getLogger(__name__)
 
 
+class VoterList(Struct, frozen=True, order=True):
+    """etcd's voters. They differ from `[coordinators]` while one is being added or removed."""
+
+    # Of Raft's log, so the greater list is the more recent.
+    applied_index: int
+    names: tuple[str, ...]
+
+
 class MemberState(Struct, frozen=True):
     format_version: Literal[1] = 1
     # Increases before each start of etcd and while it runs, so it gives the age of this disk.
@@ -46,6 +54,7 @@ class MemberState(Struct, frozen=True):
     is_learner: bool = False
     # True from a locked exit marker, which the next start overwrites, until a quorum commits.
     is_log_suspect: bool = False
+    voters: VoterList | None = None
 
 
 class MemberDirectory:

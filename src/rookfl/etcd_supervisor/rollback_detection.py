@@ -23,7 +23,7 @@ from rookfl.etcd_supervisor.exit_marker import is_marker_locked
 from rookfl.etcd_supervisor.host_counter import HostCounter
 from rookfl.etcd_supervisor.log_checkpoint import LostLogError, advance_checkpoint, is_log_intact
 from rookfl.etcd_supervisor.log_position import read_log_position
-from rookfl.etcd_supervisor.member_state import MemberDirectory
+from rookfl.etcd_supervisor.member_state import MemberDirectory, VoterList
 from rookfl.etcd_supervisor.stalled_streams import StreamMonitor
 from rookfl.etcd_supervisor.start_order import LogPosition, StartStatus, has_suspect_voter
 from rookfl.node.config import CoordinatorConfig
@@ -54,6 +54,7 @@ class WitnessMessage(Struct, frozen=True):
     start_status: StartStatus = StartStatus(is_running=True)
     # It changes at each start of the sender's node or etcd. Release 0.6.0 sends none.
     run_id: str | None = None
+    voters: VoterList | None = None
 
 
 class Witness:
@@ -83,6 +84,8 @@ class Witness:
         self.log_position: LogPosition | None = None
         self.is_etcd_running = False
         self.has_etcd_failed = False
+        # The next write of the state stores it.
+        self.voters = self._stored.voters
         self.streams = StreamMonitor()
         self._run_id = secrets.token_hex(8)
         self.is_counting = False
@@ -302,7 +305,7 @@ class Witness:
         name, cluster_id = self._config.name, self._stored.cluster_id
         sender = coordinators, name, cluster_id, self.get_start_status(), self._run_id
         return msgspec.json.encode(
-            WitnessMessage(self._witnessed, self._etcd_url, is_durable, *sender)
+            WitnessMessage(self._witnessed, self._etcd_url, is_durable, *sender, self.voters)
         )
 
     def _is_listed(self, reply: WitnessMessage) -> bool:
@@ -380,6 +383,7 @@ class Witness:
                 log_checkpoint=checkpoint,
                 disk_identity=disk_identity,
                 has_host_counter=stored.has_host_counter or is_current,
+                voters=self.voters,
                 is_learner=is_replaced or (stored.is_learner and not is_voter),
                 is_log_suspect=stored.is_log_suspect if is_log_suspect is None else is_log_suspect,
             )

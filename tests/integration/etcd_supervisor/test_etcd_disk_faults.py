@@ -566,6 +566,41 @@ async def test_members_wait_for_the_only_log_with_a_write_while_its_etcd_fails(
     await group.assert_recovered(1)
 
 
+async def test_listed_coordinator_that_has_not_joined_is_no_witness(create_group, tmp_path):
+    group = await create_group(4, should_start=False)
+    added_config = group.configs[3]
+    group.remove_last_coordinator()
+    await group.start_members(0, 1, 2)
+    await group.write_key(0)
+    await revert_last_write(group)
+    for config in group.configs:
+        config.coordinators.update(added_config.coordinators)
+        config.etcd_member.members.update(added_config.etcd_member.members)
+    group.configs.append(added_config)
+    group.spawn_members(3)
+    assert await is_member_waiting(group)
+
+    await group.kill_members(3)
+    start_flag = delay_etcd_start(group, 0, tmp_path / "slow-etcd")
+    group.spawn_members(0)
+    await assert_majority_waits(group)
+    start_flag.touch()
+    await group.wait_for_voters(0, 1, 2)
+    await group.assert_complete_data(1)
+
+
+async def test_cluster_starts_after_power_loss_with_an_unlisted_voter(create_group):
+    group = await create_group(4)
+    paths = [group.get_directory(index).exit_marker_file for index in range(3)]
+    locked_markers = [path.read_bytes() for path in paths]
+    await group.kill_members(0, 1, 2, 3)
+    group.remove_last_coordinator()
+    for path, content in zip(paths, locked_markers, strict=True):
+        path.write_bytes(content)
+    await group.start_members(0, 1, 2)
+    await group.assert_complete_data(0)
+
+
 async def test_member_with_an_empty_exit_marker_restarts_while_another_is_down(create_group):
     group = await create_group()
     await group.kill_members(0, 1, 2)
