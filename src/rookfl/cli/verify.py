@@ -58,8 +58,8 @@ async def verify_job(
     archive = DirectoryArchive(archive_directory) if archive_directory else None
     selected_versions = None if version_range is None else parse_version_range(version_range)
     job = await client.get_job(await resolve_job_id(client, job_id))
-    first_version = 0
-    if job.first_manifest_version and not (archive or selected_versions):
+    first_version, skips_archived = 0, not (archive or selected_versions)
+    if job.first_manifest_version and skips_archived:
         first_version = job.numbering.offset_version(job.first_manifest_version, 1)
         typer.echo(f"warning: the versions below {first_version} need --archive", err=True)
     versions = selected_versions or range(first_version, job.latest.version + 1)
@@ -74,7 +74,9 @@ async def verify_job(
     output = contextlib.redirect_stdout(sys.stderr) if as_json else contextlib.nullcontext()
     with create_progress() as progress, output:
         tracked = progress.track(numbers, description="Verifying")
-        report = await _verify_versions(client, job.job_id, tracked, archive, is_quiet=as_json)
+        report = await _verify_versions(
+            client, job.job_id, tracked, archive, is_quiet=as_json, skips_archived=skips_archived
+        )
     if as_json:
         print_json(report)
     else:
@@ -102,6 +104,7 @@ async def _verify_versions(
     versions: Iterable[int],
     archive: "DirectoryArchive | None",
     is_quiet: bool,
+    skips_archived: bool = False,
 ) -> VerificationReport:
     from rookfl.core.versions.verification import VerificationError
     from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
@@ -124,6 +127,13 @@ async def _verify_versions(
             codes = ErrorCode.FORBIDDEN, ErrorCode.UNAUTHENTICATED
             if isinstance(error, RefusalError) and error.code in codes:
                 raise
+            # `job archive` can delete its manifest, or its parent's, after this command's start.
+            is_absent = isinstance(error, RefusalError) and error.code == ErrorCode.NOT_FOUND
+            if skips_archived and is_absent:
+                first_manifest_version = (await client.get_job(job_id)).first_manifest_version
+                if first_manifest_version and version <= first_manifest_version:
+                    typer.echo(f"warning: version {version} now needs --archive", err=True)
+                    continue
             report.failed_versions[version] = str(error)
             summary = f"FAILED: {error}"
         else:

@@ -181,6 +181,15 @@ async def test_absent_manifest_is_named_after_an_interrupted_backup(create_job, 
     assert "the manifest of version 1" in await run_command(job, *arguments, expected_code=1)
 
 
+async def test_verify_skips_the_versions_that_are_archived_meanwhile(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await publish_versions(job, 6)
+    await run_command(job, "job", "archive", job.job_id, tmp_path, "--before=2")
+    # The command has listed these versions before the archiving.
+    report = await _verify_versions(job.operator, job.job_id, range(5), None, True, True)
+    assert (report.failed_versions, report.rederived_versions) == ({}, [3, 4])
+
+
 async def test_trainer_checks_the_chain_of_a_private_job(create_job, tmp_path):
     job = await create_job(1, 1, **PRIVATE_SETTINGS)
     await publish_versions(job, 1)
