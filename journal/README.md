@@ -644,6 +644,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [query-generator-runs-on-loop-thread](bugs/query-generator-runs-on-loop-thread.md): A query function that is a generator runs on the event loop's thread
 - [query-omits-numpy-booleans](bugs/query-omits-numpy-booleans.md): A query omitted NumPy's booleans, and ordinary Thai and Tamil words
 - [query-string-replaces-cached-model](bugs/query-string-replaces-cached-model.md): One request without a token replaced a model in the CDN's cache
+- [raft-streams-stall](bugs/raft-streams-stall.md): After a partition had healed, the leader's crash stopped the cluster for a minute
 - [range-downloads-exhaust-memory](bugs/range-downloads-exhaust-memory.md): Downloads with a bounded range still exhausted an aggregator's memory
 - [rare-locale-fails-secure-gate](bugs/rare-locale-fails-secure-gate.md): A few phones of another locale made a secure job's gate refuse every model
 - [rare-locales-take-large-locale-slice](bugs/rare-locales-take-large-locale-slice.md): Rare locales took a large locale's slice, and a secure job's gate refused every model
@@ -799,6 +800,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [stale-key-holder-refuses-new-tokens](bugs/stale-key-holder-refuses-new-tokens.md): One key holder without a new enrollment key stopped a secure job, and showed as ready
 - [stale-reference-hides-harm](bugs/stale-reference-hides-harm.md): A slight decline of one metric kept the guard's reference at version 0
 - [stalled-store-outlasts-device-timeout](bugs/stalled-store-outlasts-device-timeout.md): A stalled or refusing bucket made devices leave the CDN
+- [start-counts-listed-coordinators](bugs/start-counts-listed-coordinators.md): A start counted the listed coordinators instead of etcd's voters
 - [start-of-old-release-makes-disk-foreign](bugs/start-of-old-release-makes-disk-foreign.md): After one start with release 0.5.0, a coordinator's own disk was refused as another cluster's
 - [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
 - [stopped-aggregator-blocks-gate-of-recreated-job](bugs/stopped-aggregator-blocks-gate-of-recreated-job.md): An aggregator that misses a job's deletion and recreation makes the new job's gate refuse
@@ -868,6 +870,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [value-type-reveals-device-data](bugs/value-type-reveals-device-data.md): A query of another value type revealed whether a device has values
 - [verify-confuses-damage-and-outage](bugs/verify-confuses-damage-and-outage.md): `verify` took a damaged archive for a pruned one, and an outage for a failed version
 - [verify-fails-archived-restore](bugs/verify-fails-archived-restore.md): `verify` failed an intact restored job whose earlier manifests were archived
+- [verify-fails-during-archive](bugs/verify-fails-during-archive.md): `verify` reported a version as failed if `job archive` ran meanwhile
 - [verify-ignores-damaged-parent](bugs/verify-ignores-damaged-parent.md): `verify --version N --archive` took a damaged parent model for a pruned one
 - [version-page-with-gap](bugs/version-page-with-gap.md): A page of version records could be stored with a gap
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
