@@ -511,10 +511,12 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-drops-raw-torch-tensors](bugs/keras-drops-raw-torch-tensors.md): The Keras adapter omitted PyTorch tensors that have no Keras variable
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
 - [keras-file-of-same-network-is-refused](bugs/keras-file-of-same-network-is-refused.md): An app that read its unchanged network from a `.keras` file was refused
+- [keras-nested-models-are-refused](bugs/keras-nested-models-are-refused.md): An unchanged Keras network with two nested functional models was refused
 - [keras-omits-untracked-state](bugs/keras-omits-untracked-state.md): The Keras adapter omitted unbuilt layers and PyTorch modules in lists
 - [keras-operand-order-swaps-weights](bugs/keras-operand-order-swaps-weights.md): In a functional Keras model, `item * user` instead of `user * item` swapped two layers
 - [keras-operands-swap-wrapped-layers](bugs/keras-operands-swap-wrapped-layers.md): `b * a` instead of `a * b` still swapped two Keras branches that differ in an option
 - [keras-scoring-is-refused](bugs/keras-scoring-is-refused.md): `evaluate --score`, sweeps and `simulate_job` refused a Keras model with two unnamed equal layers
+- [keras-self-attributes-swap-layers](bugs/keras-self-attributes-swap-layers.md): Keras layers in attributes that start with `_self_` swapped silently
 - [key-holders-are-not-scraped](bugs/key-holders-are-not-scraped.md): The Prometheus configuration omitted the key holders
 - [kotlin-declines-negative-zero](bugs/kotlin-declines-negative-zero.md): A restarted Kotlin device declined a secure round whose `[training]` has `-0.0`
 - [kotlin-deleted-release-lowers-number](bugs/kotlin-deleted-release-lowers-number.md): Kotlin returned release 0 for a deleted release of 0.5.0

@@ -19,6 +19,31 @@ Two details would have been silent errors. `enable_lora` makes a kernel non-trai
 layer, which by the public attributes looks like a moving mean, so the role comes from the list in which
 the weight was created. `Normalization` computes with a copy of its weights, so loading calls `finalize_state`.
 
+## Keras: what may a layer's identity depend on?
+
+Three fixes of the layers' record each added a special case, and two of them caused a regression: [a refusal](bugs/keras-nested-models-are-refused.md) and [a swap](bugs/keras-self-attributes-swap-layers.md).
+The rule is now that an identity depends on the network alone: not on a counter, the backend, or the order in which the app wrote it. Each row is a violation of that rule.
+
+| It depended on | Effect | Now |
+|---|---|---|
+| A nested model's config, with generated names | Refusal | The hash of the nested graph. Ignoring two more config keys would have left the order of its sublayers in the key. |
+| The prefix of an attribute | Swap | The shortest path. A list of TensorFlow's attribute names would depend on its release. |
+| The prefix of an input's name | Swap of `input_layer_user` and `input_layer_item` | Only a whole default name counts as one. Keras does not record whether a name was generated. |
+| The depth-first order of symmetric layers | Swap in `ab + bc + cd + da` | One tied layer is marked, and the keys are refined until they are distinct. |
+| Whether `key` and `value` were keyword arguments | Swap, since Keras sorts those by name | Operands are in the order of the parameters. |
+| The order of branches that differ in a function or a PyTorch module | Swap | A function's name, closure and lambda code are options, as are a module's classes and the attributes of a layer without a config. |
+| Frozen weights that the file omits | Swap of towers with equal heads | Equal trainable shapes also require a record. |
+
+A lambda's code is its names, constants and operators, since bytecode differs by Python version. That was run only on 3.11, and a difference would give a refusal.
+Refusing all branches with lambdas was rejected, because it would refuse an unchanged ensemble that 0.6.0 loads.
+
+`tests/unit/client/test_client_layer_identity.py` generates networks, and loads each into a rebuilt one, a reloaded one and three in other orders. 21 of its 31 cases fail with the former code. 236 further generated networks passed once.
+A wrong guess was that every order would load. Siblings with different shapes have no record, so another order is refused, as in 0.6.0. Recording them would refuse an app that renames any such attribute.
+
+**What remains.** Equality of arbitrary Python code is undecidable, so some different branches count as symmetric, and swap if the app also reorders them.
+They differ only in a value that `get_config` omits, in an object other than a constant or a function, in the bodies of functions with one name, or in a PyTorch module's arguments.
+Unnamed inputs are identified by their index.
+
 ## PEFT
 
 `load_module` dropped the key `default` only after `lora_*` and `ia3_l`. LoHa, LoKr and VeRA were

@@ -6,7 +6,7 @@ An independent tester (a model) found it with two unnamed layers of equal shape.
 
 **Cause.** A layer is named after the first attribute that refers to it. On TensorFlow, that was `_self_unconditional_dependency_names`, which the backend adds to every layer.
 
-**Fix.** Attributes that start with `_self_` name no layer. With TensorFlow 2.22 and with PyTorch, a model with nested layers, lists, tuples, dictionaries and variables then had equal records, before and after `fit`. So had a functional one.
+**Fix.** A layer is named by [its shortest path](keras-self-attributes-swap-layers.md). The first fix ignored attributes that start with `_self_`. With it, on TensorFlow 2.22 and on PyTorch, a model with nested layers, lists, tuples, dictionaries and variables then had equal records, before and after `fit`. So had a functional one.
 
 **Limit.** TensorFlow is no test dependency, so the test adds its attribute on PyTorch.
 

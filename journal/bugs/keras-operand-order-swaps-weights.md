@@ -14,7 +14,7 @@ A key uses the layer's weighted ancestors, then their options and unary operatio
 | Keys in the tensor names | Installed apps would refuse the file. |
 | Numbers in the order of creation | It swaps the layers of stored models and of installed apps. |
 | One hash of the whole graph | An app without the training graph's dropout would be refused. |
-| Symmetric layers numbered in Keras's order | Tried. That order is by depth, so a dropout in one branch mixed the branches, with a relative error of 1.0. They are now numbered depth first. |
+| Symmetric layers numbered in Keras's order | Tried. That order is by depth, so a dropout in one branch mixed the branches, with a relative error of 1.0. Depth-first numbers replaced it, [and then a refinement](../adapters.md#keras-what-may-a-layers-identity-depend-on). |
 
 **Tensors without metadata.** The tester's script reads the file with `safetensors.numpy.load_file`, which drops it. With the names that 0.6.0 needs, the files of both operand orders have equal names and shapes, so no loader can tell them apart.
 `load_weights` now refuses such tensors if two unnamed layers have equal shapes and an equal depth, or are attributes of one layer. The script therefore ends at that refusal. A residual network still loads. The simulator's copies had lost the metadata too, and keep it.

@@ -11,6 +11,6 @@ The app's update was accepted, although its network computed other outputs.
 An option counts only if two otherwise equal nodes differ in it, so one that a release of Keras adds changes no key. Sizes, names, seeds and dropout are omitted, since a vocabulary or an app may change them.
 The first version applied that rule to keyword arguments too, and still swapped two attention layers of which only one had `use_causal_mask`. The tester's 23 networks now load in each of five equivalent forms.
 
-**Cost and limits.** An app that changes such an option is refused. Branches still count as symmetric if they differ only in the code of a lambda, in a wrapped PyTorch module, or in state that `get_config` omits.
+**Cost and limits.** An app that changes such an option is refused. [A later design](../adapters.md#keras-what-may-a-layers-identity-depend-on) adds lambdas and wrapped PyTorch modules, and says which branches still count as symmetric.
 
 **Test.** The `OPTION_FORMS` of `test_order_of_operands_does_not_swap_weights`, and `test_option_of_a_later_keras_release_changes_no_key`, in `tests/unit/client/test_client_layer_names.py`.

@@ -13,6 +13,7 @@ import keras
 import numpy as np
 from numpy.typing import NDArray
 
+from rookfl.client.keras_attributes import identify_attributes
 from rookfl.client.keras_graphs import identify_layers
 from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
 from rookfl.tensors import Tensors, encode_tensors
@@ -22,13 +23,6 @@ from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role
 
 # `Bidirectional` puts this before the name of its layer.
 _DIRECTION_PATTERN = "(?:forward|backward)_"
-
-# In these, Keras and PyTorch list a layer's children in the order of their assignment.
-_TRACKING_ATTRIBUTES = frozenset(
-    ("_layers", "_modules", "_torch_params", "_trainable_variables", "_non_trainable_variables")
-)
-# TensorFlow's own attributes, which refer to the same children, have this prefix.
-_TENSORFLOW_PREFIX = "_self_"
 
 # By network, the result of `_match_names` in the last `load_weights`.
 _loaded_names = WeakKeyDictionary[keras.Layer, dict[str, str]]()
@@ -228,47 +222,32 @@ def _iterate_aliases(
         depths = {
             id(x): depth for depth, items in layer._operations_by_depth.items() for x in items
         }
-    elif type(layer).__module__.startswith("keras.") or isinstance(layer, keras.Sequential):
-        # No app's assignments decide the order in these.
+    elif not (suffixes := identify_attributes(layer)):
         return
-    else:
-        fields = vars(layer) | vars(layer).get("_modules", {})
-        fields = {
-            name: value
-            for name, value in fields.items()
-            if name not in _TRACKING_ATTRIBUTES and not name.startswith(_TENSORFLOW_PREFIX)
-        }
-        suffixes = {key: name for name, key in sorted(_iterate_attributes(fields), reverse=True)}
     variables = dict(_assign_names(layer._trainable_variables + layer._non_trainable_variables))
     children = variables | sublayers
     stems = {name: _get_default_stem(child) or child.name for name, child in children.items()}
     layouts = {
-        name: (stems[name], *(tuple(variable.shape) for variable in child_variables))
-        for name, child in children.items()
-        if (child_variables := child.weights if isinstance(child, keras.Layer) else [child])
+        (name, stems[name], shapes) for name, x in children.items() for shapes in _list_layouts(x)
     }
-    ambiguous_stems = {layout[0] for layout, n in Counter(layouts.values()).items() if n > 1}
+    counts = Counter(layout[1:] for layout in layouts)
+    ambiguous_stems = {stem for (stem, _), count in counts.items() if count > 1}
     # Keras numbers a graph's layers by depth, so only the order within one depth can change.
-    positions = {name: (depths.get(id(children[name])), layouts[name]) for name in layouts}
-    counts = Counter(positions.values())
+    positions = {x: (depths.get(id(children[x[0]])), x[1:]) for x in layouts}
+    position_counts = Counter(positions.values())
+    tied_names = {x[0] for x, position in positions.items() if position_counts[position] > 1}
     for name, child in children.items():
         if suffix := suffixes.get(id(child)):
-            is_tied = name in positions and counts[positions[name]] > 1
-            alias = _Alias(stems[name] + suffix, stems[name] in ambiguous_stems, is_tied)
+            alias = _Alias(stems[name] + suffix, stems[name] in ambiguous_stems, name in tied_names)
             yield (*prefix, name), alias
 
 
-def _iterate_attributes(
-    value: object, path: str = "", parent_ids: tuple[int, ...] = ()
-) -> Iterator[tuple[str, int]]:
-    """Yield the path, such as `.heads.0`, and the `id` of each layer and variable in `value`."""
-    if isinstance(value, keras.Layer | keras.Variable):
-        yield path.replace("/", "."), id(value)
-    elif isinstance(value, list | tuple | dict) and id(value) not in parent_ids:
-        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
-            # An app's layer can hold a long list of words.
-            if not isinstance(item, str | int | float):
-                yield from _iterate_attributes(item, f"{path}.{key}", (*parent_ids, id(value)))
+def _list_layouts(child: keras.Layer | keras.Variable) -> list[tuple[tuple[int, ...], ...]]:
+    """Return the sorted shapes of all its weights, and those of a file without the frozen ones."""
+    groups = (
+        [child.weights, child.trainable_weights] if isinstance(child, keras.Layer) else [[child]]
+    )
+    return [tuple(sorted(tuple(x.shape) for x in group)) for group in groups if group]
 
 
 def _match_name(name: str, weights: dict[str, _Weight]) -> str:
