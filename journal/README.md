@@ -241,6 +241,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [installed-apps-overstate-changes-below-range](bugs/installed-apps-overstate-changes-below-range.md): Apps of 0.6.0 can mislead a secure guard if a locale has values on both sides of the minimum
 - [int8-copy-biases-converged-model](bugs/int8-copy-biases-converged-model.md): The int8 copy biases a converged regression
+- [keras-branches-that-differ-in-code-swap](bugs/keras-branches-that-differ-in-code-swap.md): Keras branches that differ only in Python code swap if an app reorders them
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
 - [lost-sum-blocks-private-fleet](bugs/lost-sum-blocks-private-fleet.md): A lost sum blocks a secure private job whose fleet is within one cohort of its minimum

@@ -31,17 +31,16 @@ The rule is now that an identity depends on the network alone: not on a counter,
 | The prefix of an input's name | Swap of `input_layer_user` and `input_layer_item` | Only a whole default name counts as one. Keras does not record whether a name was generated. |
 | The depth-first order of symmetric layers | Swap in `ab + bc + cd + da` | One tied layer is marked, and the keys are refined until they are distinct. |
 | Whether `key` and `value` were keyword arguments | Swap, since Keras sorts those by name | Operands are in the order of the parameters. |
-| The order of branches that differ in a function or a PyTorch module | Swap | A function's name, closure and lambda code are options, as are a module's classes and the attributes of a layer without a config. |
+| The order of branches that differ in a function or a PyTorch module | Swap | A function's name, closure and lambda code are options, as are a module's classes and attributes, and the constructor's arguments that a custom config omits. |
 | Frozen weights that the file omits | Swap of towers with equal heads | Equal trainable shapes also require a record. |
 
 A lambda's code is its names, constants and operators, since bytecode differs by Python version. That was run only on 3.11, and a difference would give a refusal.
 Refusing all branches with lambdas was rejected, because it would refuse an unchanged ensemble that 0.6.0 loads.
 
-`tests/unit/client/test_client_layer_identity.py` generates networks, and loads each into a rebuilt one, a reloaded one and three in other orders. 21 of its 31 cases fail with the former code. 236 further generated networks passed once.
+`tests/unit/client/test_client_layer_identity.py` generates networks, and loads each into a rebuilt one, a reloaded one and three in other orders. 21 of its first 31 cases fail with the former code. 236 further generated networks passed once.
 A wrong guess was that every order would load. Siblings with different shapes have no record, so another order is refused, as in 0.6.0. Recording them would refuse an app that renames any such attribute.
 
-**What remains.** Equality of arbitrary Python code is undecidable, so some different branches count as symmetric, and swap if the app also reorders them.
-They differ only in a value that `get_config` omits, in an object other than a constant or a function, in the bodies of functions with one name, or in a PyTorch module's arguments.
+**What remains.** Branches that [differ only in other code](bugs/keras-branches-that-differ-in-code-swap.md) count as symmetric.
 Unnamed inputs are identified by their index.
 
 ## PEFT

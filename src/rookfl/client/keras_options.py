@@ -15,6 +15,7 @@ import numpy as np
 _IGNORED_KEYS = frozenset(
     {"name", "built", "trainable", "training", "seed", "dropout", "recurrent_dropout"}
     | {"units", "filters", "input_dim", "output_dim"}
+    | {"in_features", "out_features", "num_embeddings"}
 )
 # `compile`, `fit` and `predict` set these attributes of a model.
 _TRAINER_ATTRIBUTES = frozenset(
@@ -31,8 +32,7 @@ def get_options(operation: keras.Operation) -> dict[str, str]:
         return {}
     if isinstance(operation, keras.layers.TorchModuleWrapper):
         # Its config has its weights.
-        names = [type(module).__name__ for module in operation.module.modules()]
-        return {"modules": repr([name for name in names if "Dropout" not in name])}
+        return _get_module_options(operation.module)
     parameters = inspect.signature(type(operation).__init__).parameters
     # Most private attributes are Keras's own state.
     config = fields = {
@@ -43,9 +43,21 @@ def get_options(operation: keras.Operation) -> dict[str, str]:
     # A custom layer may have no config, or a `get_config` that its app never calls and that fails.
     with suppress(Exception):
         config = operation.get_config()
+    if not type(operation).__module__.startswith("keras."):
+        # A custom `get_config` may omit arguments of the constructor.
+        config = {key: x for key, x in fields.items() if key in parameters} | config
     functions = {key: _format_function(x) for key, x in fields.items() if _is_function(x)}
     arguments = operation.arguments if isinstance(operation, keras.layers.Lambda) else {}
     return format_constants(config | arguments) | functions
+
+
+def _get_module_options(root: Any) -> dict[str, str]:
+    modules = [module for module in root.modules() if "Dropout" not in type(module).__name__]
+    options = {"modules": repr([type(module).__name__ for module in modules])}
+    for index, module in enumerate(modules):
+        fields = {key: x for key, x in vars(module).items() if not key.startswith("_")}
+        options |= {f"{index}.{key}": text for key, text in format_constants(fields).items()}
+    return options
 
 
 def format_constants(values: dict[str, Any]) -> dict[str, str]:

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from rookfl.protocol.encodings import decode_quantized
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 os.environ["KERAS_BACKEND"] = "torch"
 
@@ -171,7 +172,9 @@ def create_product(create_branch, is_reversed):
     return keras.Model(inputs, keras.layers.multiply(branches[:: -1 if is_reversed else 1]))
 
 
-@pytest.mark.parametrize("form", ["function", "builtin", "failing_config", "torch"])
+@pytest.mark.parametrize(
+    "form", ["function", "builtin", "failing_config", "partial_config", "torch", "torch_option"]
+)
 def test_layers_without_a_config_do_not_swap(form, tmp_path):
     import keras
     import torch
@@ -188,7 +191,15 @@ def test_layers_without_a_config_do_not_swap(form, tmp_path):
         def get_config(self):
             return {"width": self.width}
 
+    class PartialTransform(Transform):
+        def get_config(self):
+            return {"name": self.name}
+
     create_branch = {
+        "partial_config": lambda n: PartialTransform(keras.ops.tanh, n),
+        "torch_option": lambda n: keras.layers.TorchModuleWrapper(
+            torch.nn.LeakyReLU(0.9 * n), output_shape=(None, 3, 4)
+        ),
         "function": lambda n: Transform([keras.ops.tanh, keras.ops.sigmoid][n], 0),
         "builtin": lambda n: Transform([torch.tanh, torch.sigmoid][n], 0),
         "failing_config": lambda n: StaleTransform(keras.ops.tanh, n),
@@ -227,3 +238,24 @@ def test_keyword_arguments_do_not_swap_operands(tmp_path):
         outputs = attend(value=value, key=key) if has_keywords else attend(value, key)
         networks.append(keras.Model(query, outputs))
     assert_loads_equal_outputs(networks[0], networks[1:], tmp_path)
+
+
+@mark_known_bug("keras-branches-that-differ-in-code-swap")
+def test_functions_with_one_name_do_not_swap(tmp_path):
+    import keras
+
+    def create_branch(variant):
+        if variant:
+
+            def transform(values):
+                return values + 1
+        else:
+
+            def transform(values):
+                return values - 1
+
+        return keras.layers.Lambda(transform, (3, 4))
+
+    saved, network = (create_product(create_branch, x) for x in (False, True))
+    with expect_bug():
+        assert_loads_equal_outputs(saved, [network], tmp_path)
