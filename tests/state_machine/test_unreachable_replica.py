@@ -54,3 +54,18 @@ def test_isolated_owner_commits_no_checkpoint_without_a_replica():
         assert copy_counts | count_copies(environment) == {2}
 
     run_scenario(check_cluster)
+
+
+def test_owner_replicates_to_a_node_that_only_the_coordinators_do_not_reach():
+    async def check_cluster(environment):
+        devices = await open_round(environment)
+        environment.blocked_links |= {(name, NAME) for name in environment.hosts.keys() - {NAME}}
+        await upload_updates(environment, devices[1:])
+        assert count_copies(environment) == {1}
+
+        environment.blocked_links.remove(("aggregator-0", NAME))
+        async with asyncio.timeout(3 * NODE_TIMEOUT_SECONDS):
+            await wait_until(lambda: count_copies(environment) == {2})
+        assert environment.hosts["aggregator-0"].view.snapshot.unreachable_aggregators
+
+    run_scenario(check_cluster, aggregator_count=2)

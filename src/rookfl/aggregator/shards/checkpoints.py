@@ -25,11 +25,14 @@ from rookfl.node.peers.tasks import (
     PutIncrement,
 )
 from rookfl.node.peers.transport import PeerTransport
+from rookfl.node.reachability import send_probe
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.notifications import Signal
+from rookfl.system.tasks import start_task
+from rookfl.system.timeouts import limit_wait
 from rookfl.tensors import Buffer
 
 # A second copy of a checkpoint that is merely slow adds to the load that made it slow.
@@ -58,7 +61,12 @@ class CheckpointStore:
         # By digest: the values that reducers have fetched.
         self._served_counts = Counter[str]()
         self._slice_served = Signal()
+        # The live aggregators that neither a coordinator nor this node reaches. They count as down.
+        self._down_instances: set[str] = set()
+        # By instance.
+        self._probes: dict[str, asyncio.Task[None]] = {}
         view.events.listeners.append(self._drop_obsolete)
+        view.events.listeners.append(self._probe_unreachable_nodes)
 
     async def copy_checkpoint(self, parts: list[memoryview]) -> memoryview:
         output = self._arrays.lease_buffer(get_max_checkpoint_size(parts))
@@ -120,8 +128,7 @@ class CheckpointStore:
         nodes.sort(key=lambda node: not snapshot.heartbeats[node.name].is_ready)
         targets: dict[str, Node] = {}
         for node in nodes:
-            # An unreachable node counts as down. An owner's own failures cannot show that.
-            if node.instance not in snapshot.unreachable_aggregators:
+            if node.instance not in self._down_instances:
                 targets.setdefault(node.failure_domain, node)
         return [node for domain, node in targets.items() if domain != own_domain]
 
@@ -201,6 +208,25 @@ class CheckpointStore:
                     self._view.events.listeners.remove(check_liveness)
         except TimeoutError:
             raise UnavailableError(f"{node.name} is not live, or was set aside") from None
+
+    def _probe_unreachable_nodes(self, snapshot: Snapshot) -> None:
+        """This node's probes alone are no evidence, because it may be the isolated one."""
+        instances = snapshot.unreachable_aggregators - {self._view.node.instance}
+        self._down_instances &= instances
+        for instance in self._probes.keys() - instances:
+            self._probes.pop(instance).cancel()
+        for instance in instances - self._probes.keys():
+            self._probes[instance] = start_task(self._repeat_probe(snapshot.live_nodes[instance]))
+
+    async def _repeat_probe(self, node: Node) -> None:
+        while True:
+            try:
+                async with limit_wait(self._view.timeout_seconds):
+                    await send_probe(self._transport, node)
+                self._down_instances.discard(node.instance)
+            except (UnavailableError, TimeoutError):
+                self._down_instances.add(node.instance)
+            await asyncio.sleep(self._view.poll_seconds)
 
     def _drop_obsolete(self, snapshot: Snapshot) -> None:
         orphaned_keys = {
