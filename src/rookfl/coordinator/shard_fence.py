@@ -15,6 +15,7 @@ class ShardFence:
 
     The first attempts compare the shard heads, which has no effect if the coordinator fails. Many
     busy shards would win every such race, so it then deletes the key that their commits compare.
+    The job's leader restores that key if the change does not follow.
     """
 
     def __init__(self, view: ClusterView) -> None:
@@ -30,7 +31,7 @@ class ShardFence:
         if active is None or active.phase is Phase.SEALED or changed.active_round:
             return {}
         if self._fenced_round == (changed.salt, active.round_id):
-            return {}
+            return {records.format_shard_fence_key(job_id): None}
         heads = snapshot.get_expected(*map(records.format_head_key, snapshot.shard_heads[job_id]))
         size = sum(len(value or b"") for value in heads.values())
         if self._comparison_count < _MAX_COMPARISON_COUNT and size <= _MAX_HEADS_SIZE:

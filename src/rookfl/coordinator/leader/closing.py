@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 _DRAIN_TIMEOUT_FACTOR = 2
 _HOLDER_TIMEOUT_FACTOR = 10
 _TARGET_TIMEOUT_FACTOR = 0.5
+# The interval between reads of an open round's shard fence. Most rounds close before the first.
+_FENCE_INTERVAL_FACTOR = 5
 
 
 class RoundCloser:
@@ -42,6 +44,8 @@ class RoundCloser:
         self._select_protocol = select_protocol
         self._loop = asyncio.get_running_loop()
         self._holders_missing_since: float | None = None
+        # In cluster time.
+        self._fence_read_at = 0.0
         # A draining round, and the local time since which it has waited for a committed quorum.
         self._quorum_wait: tuple[Round, float] | None = None
 
@@ -81,8 +85,21 @@ class RoundCloser:
             )
         else:
             await self._reassign_shards(snapshot, job, heads)
+            await self._restore_shard_fence(snapshot, job, active)
             if holder_error:
                 raise JobBlockedError(f"no update can be accepted: {holder_error.message}")
+
+    async def _restore_shard_fence(self, snapshot: Snapshot, job: Job, active: Round) -> None:
+        """No shard can commit if a change has failed after its `ShardFence` deleted the key."""
+        view, key = self._view, records.format_shard_fence_key(job.job_id)
+        interval_seconds = _FENCE_INTERVAL_FACTOR * view.timeout_seconds
+        now = view.clock.get_time()
+        if now < max(active.opened_at, self._fence_read_at) + interval_seconds:
+            return
+        self._fence_read_at = now
+        if await view.store.read_value(key) is None:
+            # This writes nothing if the round has been sealed or has ended since `snapshot`.
+            await self._writer.commit_job(snapshot, job, {key: active.round_id})
 
     async def _advance_round(
         self, snapshot: Snapshot, job_id: str, active: Round, phase: Phase, can_reopen: bool = False
