@@ -424,6 +424,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [external-etcd-damage-is-not-reported](bugs/external-etcd-damage-is-not-reported.md): Nothing reported a damaged member of an external etcd
 - [extra-state-is-not-loaded](bugs/extra-state-is-not-loaded.md): `load_module` did not load a module's extra state
 - [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
+- [failed-command-leaves-shards-fenced](bugs/failed-command-leaves-shards-fenced.md): A command that failed after fencing a round's shards left it unable to commit
 - [failed-disk-blocks-artifact-releases](bugs/failed-disk-blocks-artifact-releases.md): One coordinator's failed disk blocked every release that has a file
 - [failed-request-keeps-its-blobs](bugs/failed-request-keeps-its-blobs.md): A failed request kept its version in memory for up to a minute
 - [failing-job-shows-running](bugs/failing-job-shows-running.md): `job status` showed no reason while a job's rounds were abandoned again and again
