@@ -40,7 +40,7 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 | Area | Lead |
 |---|---|
 | Leadership | Placement stops while the cluster's leader is alive but unready. An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
-| Rounds | A secure round reopens only for its quorum. |
+| Rounds | With a replica in every other domain, a slow aggregator that is set aside still delays every commit. A cut between one aggregator and the coordinators slowed jobs to a third, probably since only a failing job or shard starts the probes. A secure round reopens only for its quorum. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. |
 | Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. With more than four derivations, a step holds its slot while it fetches its parent. |
 | Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |

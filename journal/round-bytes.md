@@ -99,7 +99,7 @@ A version whose store takes 6 s is published with every update although an owner
 The worst case is no worse. That window is why a job with slow publications waits only 1 s, and then still sends its last replicas.
 
 The fault test ran once, with `close.toml`, a large model and seed 6417, on five starved cores. It lost no update and found no wrong model, but **failed** with three gaps of 45 to 50 s between versions and one of 17 s for a blob.
-Rounds reached their deadlines with 1 to 40 of 50 updates, as in [the open bug](bugs/fault-test-stalls-on-busy-cores.md). No real cluster has mixed this sum with nodes of 0.6.0. The tests refuse the new request as those do.
+Rounds reached their deadlines with 1 to 40 of 50 updates, as in [the open bug](bugs/fault-test-stalls-on-busy-cores.md), which has the repeated runs. No real cluster has mixed this sum with nodes of 0.6.0. The tests refuse the new request as those do.
 
 ## Options that were not built
 

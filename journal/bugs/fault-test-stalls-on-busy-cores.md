@@ -65,6 +65,18 @@ whose uploads of 8 s lose their bytes 7.5 s before the deadline. Only replicatin
 
 Seed 27113 on four cores, with [one commit less per round](../control-path.md), was stopped after 8 minutes and not checked. It had 23 abandoned attempts, all but one for a missed quorum, and its load processes got a tenth of a core each.
 
+**Three more seeds failed on starved cores, and one also had a P13.** Each was repeated once, on four cores of a machine with a load average of 80 to 125:
+
+| Seed | First run | Repeated |
+|---|---|---|
+| 6417, with `--large-model` and `close.toml` | 3 of P18 and one P13 | No violation, 44 versions |
+| 9731, with `--small-model` and three coordinators | 3 of P18 | No violation, 24 versions |
+| 7312 | One P18, with a patch that derived each version twice | No violation, 46 versions, without the patch |
+
+Those runs show only that the failures are not in the seeds. So I ran 6417 again, and moved it to two cores at its first fault. It had 7 violations of P18, no lost update, and a P13 of 22.7 s without a blob.
+**That P13 was the starved client's.** In those seconds, the large job's load process started 118 operator requests instead of about 660, and 11 succeeded.
+The other two jobs' processes read 430 blobs from the same coordinators, with gaps of at most 1.2 s. The first run's history was not kept, so the same cause there is an inference.
+
 **Fixed on the way.** [The leadership moved between equal coordinators](leadership-moves-between-busy-coordinators.md), and
 [a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt. Neither is confirmed as the reported run's cause.
 [Slow commits made devices sleep too long after a pause](slow-commits-lengthen-check-in-period.md), which cost a job in `short.toml` 28 s after the restart of all nodes.
