@@ -126,6 +126,7 @@ class CheckpointStore:
         nodes += [node for key, node in snapshot.live_aggregators.items() if key not in assigned]
         nodes.sort(key=lambda node: node.instance in snapshot.set_aside_instances)
         nodes.sort(key=lambda node: not snapshot.heartbeats[node.name].is_ready)
+        nodes.sort(key=lambda node: node.instance in snapshot.unreachable_aggregators)
         targets: dict[str, Node] = {}
         for node in nodes:
             if node.instance not in self._down_instances:
@@ -211,7 +212,13 @@ class CheckpointStore:
 
     def _probe_unreachable_nodes(self, snapshot: Snapshot) -> None:
         """This node's probes alone are no evidence, because it may be the isolated one."""
-        instances = snapshot.unreachable_aggregators - {self._view.node.instance}
+        instances = snapshot.unreachable_aggregators
+        if instances:
+            # Another node of the domain takes the replica if it can.
+            nodes = snapshot.live_aggregators
+            domains = {nodes[key].failure_domain for key in nodes.keys() - instances}
+            domains.add(self._view.node.failure_domain)
+            instances = {key for key in instances if nodes[key].failure_domain not in domains}
         self._down_instances &= instances
         for instance in self._probes.keys() - instances:
             self._probes.pop(instance).cancel()
