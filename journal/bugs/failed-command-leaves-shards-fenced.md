@@ -9,9 +9,9 @@ Status: fixed
 **Cause.** A change that ends an open round, such as a rollback, deletes the key that every shard commit compares if it has lost three races against busy shards.
 Nothing restored that key if the change then failed and was not repeated, as after a crash of its coordinator.
 
-**Fix.** The leader reads the key of a round that has been open for five node timeouts, and again at that interval. It restores a missing one.
+**Fix.** The leader reads the key of an open round in which no shard has committed for five node timeouts, and again at that interval. It restores a missing one.
 A change that is merely late compares that the key is still absent, so it never stores outdated counts.
 
-**Cost.** One read of etcd per 10 s of a long round. The key is in no snapshot, so the round still stalls for up to about that long.
+**Cost.** One read of etcd per 10 s in which a round gets no update. The key is in no snapshot, so the round still stalls for up to about that long.
 
 **Test.** `tests/state_machine/test_shard_fence.py`.

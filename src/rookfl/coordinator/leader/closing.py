@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 _DRAIN_TIMEOUT_FACTOR = 2
 _HOLDER_TIMEOUT_FACTOR = 10
 _TARGET_TIMEOUT_FACTOR = 0.5
-# The interval between reads of an open round's shard fence. Most rounds close before the first.
+# An open round's shard fence is read after this long without a commit of any shard.
 _FENCE_INTERVAL_FACTOR = 5
 
 
@@ -44,8 +44,8 @@ class RoundCloser:
         self._select_protocol = select_protocol
         self._loop = asyncio.get_running_loop()
         self._holders_missing_since: float | None = None
-        # In cluster time.
-        self._fence_read_at = 0.0
+        # The open round's ID and commit count, and the local time since which both are unchanged.
+        self._last_progress = (0, 0), 0.0
         # A draining round, and the local time since which it has waited for a committed quorum.
         self._quorum_wait: tuple[Round, float] | None = None
 
@@ -93,10 +93,12 @@ class RoundCloser:
         """No shard can commit if a change has failed after its `ShardFence` deleted the key."""
         view, key = self._view, records.format_shard_fence_key(job.job_id)
         interval_seconds = _FENCE_INTERVAL_FACTOR * view.timeout_seconds
-        now = view.clock.get_time()
-        if now < max(active.opened_at, self._fence_read_at) + interval_seconds:
+        progress = active.round_id, sum(head.sequence for head in snapshot.shard_heads[job.job_id])
+        if progress != self._last_progress[0]:
+            self._last_progress = progress, self._loop.time()
+        if self._loop.time() < self._last_progress[1] + interval_seconds:
             return
-        self._fence_read_at = now
+        self._last_progress = progress, self._loop.time()
         if await view.store.read_value(key) is None:
             # This writes nothing if the round has been sealed or has ended since `snapshot`.
             await self._writer.commit_job(snapshot, job, {key: active.round_id})
