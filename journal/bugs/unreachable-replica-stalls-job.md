@@ -18,5 +18,6 @@ An owner's own failures would be faster evidence, but an isolated owner sees the
 Each aggregator now probes the nodes that the coordinators list.
 
 **Cost.** The open round waits for one failed shard and the probes, which is under 15 node timeouts on the virtual clock. A round with a shorter deadline can be lost. While the cluster is overloaded, no aggregator counts as unreachable.
+With only two aggregators the unreachable one cannot be set aside, and one run published at a fifth of its usual rate. With three, two runs had 75% and 90% of it.
 
 **Test.** `tests/state_machine/test_unreachable_replica.py`.
