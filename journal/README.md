@@ -256,6 +256,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-metrics-cap-example-counts](bugs/secure-metrics-cap-example-counts.md): A secure job's metric means count at most `max_example_count` examples per device
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [silent-dropouts-cost-a-deadline](bugs/silent-dropouts-cost-a-deadline.md): A round that silent dropouts leave below its quorum waits for its whole deadline
+- [silent-suspect-member-votes](bugs/silent-suspect-member-votes.md): A lagging member joins a reverted one whose node does not answer
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
 - [two-full-disks-stop-reads](bugs/two-full-disks-stop-reads.md): Reads stop while another program has filled the disks of two coordinators of three
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b

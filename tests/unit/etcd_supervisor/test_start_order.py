@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.etcd_supervisor.start_order import StartStatus, has_suspect_voter, list_preferred_voters
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 CONFIRMED_POSITION = 1, 5
 SEEDS = range(1500)
@@ -23,6 +24,7 @@ class Member:
     is_position_loaded: bool = False
     is_paused: bool = False
     is_always_failing: bool = False
+    is_node_paused: bool = False
 
     def get_status(self):
         position = self.position if self.is_position_loaded else None
@@ -50,7 +52,7 @@ class Model:
         statuses = {}
         for name, member in self.random.sample(list(self.members.items()), len(self.members)):
             yield
-            if name != own_name and member.phase != "down":
+            if name != own_name and member.phase != "down" and not member.is_node_paused:
                 statuses[name] = member.get_status()
         yield
         return statuses
@@ -162,6 +164,30 @@ def test_model_loses_the_entry_without_the_second_check():
         model.run_faults()
         positions.add(model.leader_position)
     assert min(positions - {None}) < CONFIRMED_POSITION
+
+
+@pytest.mark.parametrize(
+    "is_node_paused",
+    [False, pytest.param(True, marks=mark_known_bug("silent-suspect-member-votes"))],
+)
+def test_lagging_member_waits_while_a_suspect_member_runs(is_node_paused):
+    model = Model(0, 3)
+    model.members = {
+        "reverted": Member((1, 4), is_log_suspect=True),
+        "holder": Member(CONFIRMED_POSITION, is_log_suspect=False, is_paused=True),
+        "lagging": Member((1, 3), is_log_suspect=False),
+    }
+    for name in model.members:
+        model.start_node(name)
+    model.run_until_election(300)
+    assert [member.phase for member in model.members.values()] == ["running", "running", "waiting"]
+    model.members["reverted"].is_node_paused = is_node_paused
+    model.run_until_election(300)
+    model.members["holder"].is_paused = False
+    model.run_until_election(300)
+    assert model.leader_position is not None
+    with expect_bug():
+        assert model.leader_position >= CONFIRMED_POSITION
 
 
 def test_member_that_cannot_vote_precedes_no_other():
