@@ -12,6 +12,7 @@ from rookfl.aggregator.round_cache import RoundCache
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import derivation
 from rookfl.coordinator.leader.derivation import VersionDeriver
+from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.records.rounds import Phase
@@ -106,12 +107,12 @@ def test_aggregator_reads_the_plan_unless_it_was_sent_the_stored_one(monkeypatch
         round_ids.append(round_id)
         return await read_plan(store, job_id, round_id)
 
-    async def fetch_plan_late(cache, *arguments, fetch_plan=RoundCache._fetch_plan):
-        # The request with the plan can be slower than the watch that shows the opening.
+    async def commit_late(writer, *arguments, commit_change=JobWriter.commit_change, **options):
+        # The request with the plan can be slower than the transaction and its watch.
         await asyncio.sleep(0.2)
-        return await fetch_plan(cache, *arguments)
+        return await commit_change(writer, *arguments, **options)
 
-    monkeypatch.setattr(RoundCache, "_fetch_plan", fetch_plan_late)
+    monkeypatch.setattr(JobWriter, "commit_change", commit_late)
     monkeypatch.setattr(RoundCache, "stage_plan", stage_changed_plan)
     monkeypatch.setattr(round_cache, "read_planned_round", record_read)
     publish_versions(monkeypatch, keep_reply)

@@ -24,6 +24,8 @@ def test_checks_of_a_rise_do_not_take_a_sample_per_aggregator():
         job = await fleet.wait_for_version(15)
         assert job.guard.references["all"].version > 4
         assert max(fleet.scorer_counts.values()) <= 1.5 * COHORT_SIZE
+        version_counts = Counter(version for version, _ in fleet.scorer_counts.elements())
+        assert max(version_counts.values()) <= 2 * COHORT_SIZE
         # One check can end and the next begin between two versions.
         assert max(Counter(version for version, _ in fleet.scorer_counts).values()) <= 2
         assert fleet.scorer_counts.total() <= 8 * COHORT_SIZE
