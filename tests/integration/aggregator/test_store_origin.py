@@ -94,13 +94,16 @@ async def test_range_is_served_while_another_request_fills_the_cache(cdn):
             has_range_request.set()
         await has_range_request.wait()
 
-    cdn.handlers["file"] = wait_for_range_request
-    offsets = range(0, len(CONTENT), 10_000)
-    requests = (cdn.get_file("file", Range=f"bytes={start}-{start + 99}") for start in offsets)
-    for start, response in zip(offsets, await asyncio.gather(*requests), strict=True):
-        assert response[:2] == (206, CONTENT[start : start + 100])
-    assert (await cdn.get_file("file"))[:2] == (200, CONTENT)
-    assert has_range_request.is_set()
+    async def check_new_file():
+        name, offsets = os.urandom(8).hex(), range(0, len(CONTENT), 10_000)
+        cdn.handlers[name] = wait_for_range_request
+        requests = (cdn.get_file(name, Range=f"bytes={start}-{start + 99}") for start in offsets)
+        for start, response in zip(offsets, await asyncio.gather(*requests), strict=True):
+            assert response[:2] == (206, CONTENT[start : start + 100])
+        assert (await cdn.get_file(name))[:2] == (200, CONTENT)
+
+    # After a DNS timeout of 1 s, the aggregator serves every request.
+    await poll_until(check_new_file, lambda _: has_range_request.is_set())
 
 
 async def test_every_status_of_a_redirect_or_an_error_leads_to_the_aggregator(cdn):
