@@ -19,12 +19,29 @@ Each tester had the code, the promises and the known bugs, and showed every find
 The six testers of changes found 39 bugs, and the three of unchanged code 17. A test that fails without its fix shows only that the reported case is gone.
 No tester has run the fixes of those 39 bugs. The nginx configuration and the key holders' retention of sums were read but not run, and the limit on tensors was neither.
 
+## Generated cases
+
+[The table](format-7-generality.tsv) has **102 of the 130 cases** of `benchmarks.generality.regression`, in one run of 180 rounds each. All ran at commit 1538b071. The optimizer and the clipping of plain jobs have not changed since.
+The order alternated between families, models and seeds. To finish, give `regression` the names that the table lacks. A case takes about 7 core-minutes.
+`format_6` is the latest of [that format's runs](format-6-runs.md), most of which predate deead80c, and `centralized` is training on the pooled text.
+
+| Points | Mean | Cases beyond the limit |
+|---|---|---|
+| Change against d4def0b | +0.09 | Over 0.5 worse: 6173 `scale-0-bigram` -0.67 |
+| Change against format 6 | -0.00 | Over 0.5 worse: 8821 `pretrained-3-transformer` -2.85, 6173 `pretrained-0-lora` -0.57 |
+| Gap to centralized training | 0.51 | Over 3: 8821 `pretrained-3-transformer` 4.03, 8821 `tiers-0-lstm` 3.18 |
+
+- `scale-0-bigram` is [a known loss](bugs/two-generated-cases-lost-accuracy.md) of format 6, and is 0.11 behind centralized training. `tiers-0-lstm` is [the deep model](bugs/deep-model-misses-accuracy-limit.md).
+- `pretrained-3-transformer` repeats [the early false alarm](bugs/fine-tuned-transformer-lost-accuracy.md) with its cohorts, which no rule without a guess has avoided.
+- `pretrained-0-lora` has 53.37, and is no regression. deead80c itself gives 53.24, format 7 with the earlier clipping 53.38, and format 7 with other cohorts 53.60. The table's 53.94 is from an earlier commit.
+
+So no arithmetic was changed for these cases.
+
 ## What the checks do not show
 
-- The reference optimizer's rules for vectors and for moving moments follow the manual, but their author had read the product's code. Tests of closed forms check both without the reference.
+- The reference optimizer's rule for vectors follows the manual, but its author had read the product's code. Two tests of closed forms check that rule without the reference.
 - The `partition_clients` fault did not reproduce the bugs for which it was added. Their own tests do.
 - The state machine of backups runs 2 seeds of 25 random steps.
-- Only 4 of the 130 generated cases ran on the new clipping and first steps, and the 8 MB LSTM did not.
 - Three tests that a tester had judged weaker are strict again, except that today's first step has looser bounds than the deleted rule had. The timing bounds of the closing tests are wider since rounds [fail only at their deadline](closing-from-arrivals.md).
 - A reviewer (a model) read the 30 test files that the speed work changed, and judged three weaker. They were tightened again.
   `test_closing_from_arrivals.py` has its timeout of 20 s, which needed [a fix](bugs/unreachable-aggregator-needs-two-redirects.md). `test_held_check_ins.py` runs both sides of the race that it had slept past, and one is [an expected failure](bugs/silent-dropouts-cost-a-deadline.md).

@@ -28,6 +28,8 @@ A cell is the range of six runs, in points of accuracy that the stored statistic
 | The same with 3 devices | 58.9 | **17.5** |
 | A tester's (a model's) Keras job with [features that are constant per user](moving-variance-omits-differences-between-devices.md): version 36 of one run on a cluster | 90.8 | **24.6** |
 
+That tester also gave a trained PyTorch model 20 local steps and inputs whose mean oscillates over 12 rounds. The drift made the deltas agree although a gain of 1 was right, and version 40 had 40% instead of 89%.
+
 A fix needs each device to report its batches' statistic instead of a step toward it, which the adapters could derive from the momentum and the step count. A momentum of 0.9 avoids the bug.
 
 **Test:** `test_batch_statistics_match_the_weights` in `tests/unit/core/optimizers/test_trained_models.py`, an expected failure.

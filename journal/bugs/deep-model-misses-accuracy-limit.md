@@ -11,6 +11,7 @@ python -m benchmarks.generality tiers-0-lstm --seed 8821 --rounds 180 --arms '' 
 With format 6's shorter early budgets it ends at 49.84, a gap of 3.48, in one run. It had 50.17 before them, and 50.08 with [`accelerated_optimizer`](../published-average.md) and an earlier draft of them.
 With the [rules for a random start](../random-start.md) it ends at 49.92, a gap of 3.40. It is flat from round 145, with 145,000 effective examples per round.
 At 5ce8351d it has 49.90, a gap of 3.42. [The oracle's weights at full work](../real-text-targets.md#the-deep-model) have a gap of 1.67, but they know the dialects.
+In [format 7's run of all cases](../format-7-runs.md#generated-cases) it has 50.14, a gap of 3.18.
 With pooled gradients, a search of 88 settings gained `slow-text-1-lstm` only about 0.5 points by round 40.
 
 With `--seed 4409`, 12 of 45 cases of 0.5.0 were over 3 points behind at round 60, the worst 7.9, and 0.4.0 had 9 and 5.8. At 91b1a7c, 11 of those 45 are, the worst 8.6 (`slow-text-1-lstm`),

@@ -20,6 +20,8 @@ In `slow-text-3-bilinear`, the first five of twelve dialects lose 1.0 to 2.2 poi
 | `scale-0-bigram` | 53.26 | 53.46 | 53.73 | 53.86 |
 
 So only the second case still misses the limit, and its late versions vary by about 0.15. The cap stays, because few heavy writers lose 3 points without it.
+In [the run of all cases](../format-7-runs.md#generated-cases) they have 55.17 and 53.19, and centralized training on the pooled text has 55.26 and 53.30. So both are within 0.11 of that optimum.
+d4def0b exceeded it, as in [`converged-0-bigram`](../format-6-runs.md#converged-0-bigram), where its lower cap happened to favor the balanced test set.
 A cap that depends on how much the heavy devices' deltas differ from the others' is untried.
 
 To reproduce it, run `python -m benchmarks.generality.regression DIRECTORY 6173-slow-text-3-bilinear 6173-scale-0-bigram`. Each takes 9 core-minutes.
