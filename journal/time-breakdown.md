@@ -486,3 +486,7 @@ The logs of that loss showed [two floods and a repeated transfer](late-replies.m
 
 No secure job has run with 6,000 invited and a model of 8 MB, and one machine lacks the cores to mask 3,600 such updates beside the servers. **Does it publish, and how long are its rounds?**
 That needs the main job's machines, and four more for the key holders.
+
+## The fifteenth question
+
+The verified run of the thirteenth question had two elections and 3.8 GB, and I found [a cause](bugs/impaired-coordinator-wins-election.md) [for each](bugs/failed-request-keeps-its-blobs.md). **Does the code with those fixes meet these two targets?** That needs the same machines once more.
