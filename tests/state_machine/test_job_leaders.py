@@ -86,6 +86,19 @@ def test_leader_without_its_peers_loses_its_job_and_cannot_write():
     run_portfolio(JOB_COUNT, check_cluster)
 
 
+@pytest.mark.parametrize("other_index", range(4))
+def test_second_coordinator_without_its_peers_delays_the_job_by_one_probe(other_index):
+    async def check_cluster(portfolio):
+        [name] = portfolio.count_leaders()
+        others = [host.name for host in portfolio.get_hosts("coordinator") if host.name != name]
+        names = name, others[other_index]
+        portfolio.blocked_links |= {(a, b) for a in names for b in [name, *others] if a != b}
+        await wait_until(lambda: name not in portfolio.count_leaders())
+        await wait_for_versions(portfolio, 1, 4 * NODE_TIMEOUT_SECONDS)
+
+    run_portfolio(1, check_cluster)
+
+
 def test_successor_publishes_a_sealed_round_and_its_paused_leader_changes_nothing():
     async def check_cluster(portfolio):
         job_id, host = await wait_for_spread(portfolio)

@@ -62,7 +62,18 @@ class JobTerms:
         if has_failed_shard or any(supervisor.is_failing for supervisor in supervisors):
             return ["coordinator", "aggregator"]
         # An overload slows steps too, and the aggregators' probes have a short timeout.
-        return ["coordinator"] if any(supervisor.is_slow for supervisor in supervisors) else []
+        is_slow = any(supervisor.is_slow for supervisor in supervisors)
+        return ["coordinator"] if is_slow or self._is_peer_partitioned() else []
+
+    def _is_peer_partitioned(self) -> bool:
+        """Its jobs may move to this node, which may be behind the same partition."""
+        snapshot = self._view.snapshot
+        nodes = snapshot.get_ready_nodes("coordinator")
+        return any(
+            nodes.keys() & snapshot.heartbeats[node.name].unreachable_instances
+            for node in nodes.values()
+            if node != self._view.node
+        )
 
     def _observe_snapshot(self, snapshot: Snapshot) -> None:
         nodes = snapshot.live_nodes, snapshot.get_ready_nodes(), snapshot.format_version

@@ -56,6 +56,8 @@ class Confirmation(NamedTuple):
     repeat_request: Callable[[], Awaitable[StoredVersion]]
     # The follower's instance, if it was live at the request.
     live_instances: list[str]
+    # In cluster time.
+    requested_at: float
 
 
 # By coordinator name.
@@ -285,10 +287,11 @@ class BlobReplicator:
         if not needs_all or self._view.snapshot.are_coordinators_overloaded:
             names = majority
         confirmations, live_nodes = {}, self._view.snapshot.live_nodes
+        now = self._view.clock.get_time()
         for name in names[1:]:
             call = partial(self._request_derivation, urls[name], request)
             instances = [key for key, node in live_nodes.items() if node.name == name]
-            confirmations[name] = Confirmation(start_task(call()), call, instances)
+            confirmations[name] = Confirmation(start_task(call()), call, instances, now)
         return confirmations
 
     async def _request_derivation(self, url: str, request: StoreVersion) -> StoredVersion:
@@ -306,6 +309,7 @@ class BlobReplicator:
             snapshot.rank_coordinators(job.job_id),
             key=lambda node: (
                 node.instance not in ready_nodes,
+                node.instance in self._view.status.unreachable_instances,
                 # This node may lead the job because that one cannot reach it.
                 own_instance in snapshot.heartbeats[node.name].unreachable_instances,
                 snapshot.get_impairment(node) is not None,
@@ -332,7 +336,11 @@ class BlobReplicator:
         hedge_seconds = get_hedge_seconds(record.model_size)
         if confirmations and job.active_round:
             # If this node was slow, its followers are too, and a hedge would add to their load.
-            own_seconds = self._view.clock.get_time() - job.active_round.phase_started_at
+            # The time that an earlier leader has spent on the round says nothing about them.
+            requested_at = min(item.requested_at for item in confirmations.values())
+            earliest_time = requested_at - self._view.timeout_seconds
+            started_at = max(job.active_round.phase_started_at, earliest_time)
+            own_seconds = self._view.clock.get_time() - started_at
             limit_seconds = _MAX_HEDGE_FACTOR * self._view.timeout_seconds
             hedge_seconds = max(hedge_seconds, min(own_seconds, limit_seconds))
 
@@ -342,7 +350,7 @@ class BlobReplicator:
 
             async def get_confirmation(is_repeated: bool) -> set[str]:
                 assert confirmation is not None
-                task, repeat_request, _ = confirmation
+                task, repeat_request, *_ = confirmation
                 await asyncio.wait([task])
                 stored = await (repeat_request() if is_repeated and has_failed(task) else task)
                 if stored.manifest_digest != record.manifest_digest:
