@@ -507,6 +507,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [javascript-trains-unverified-prefetch](bugs/javascript-trains-unverified-prefetch.md): The JavaScript client trained on bytes whose digest it had not checked
 - [job-delete-erases-previous-release](bugs/job-delete-erases-previous-release.md): `job delete` erased the release that a withdrawal would restore
 - [job-keeps-aggregators-that-no-coordinator-reaches](bugs/job-keeps-aggregators-that-no-coordinator-reaches.md): A job kept aggregators that no coordinator reached
+- [job-moves-to-second-partitioned-coordinator](bugs/job-moves-to-second-partitioned-coordinator.md): A job moved from one partitioned coordinator to another, and waited again
 - [json-artifact-stops-expire](bugs/json-artifact-stops-expire.md): A JSON artifact that resembles a manifest made `backup expire` crash
 - [keras-attribute-order-swaps-weights](bugs/keras-attribute-order-swaps-weights.md): The Keras adapter swapped two layers if an app assigned them in another order
 - [keras-backend-changes-layer-names](bugs/keras-backend-changes-layer-names.md): A subclassed Keras model that was saved on TensorFlow was refused on PyTorch and JAX
@@ -749,7 +750,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [same-number-has-two-models](bugs/same-number-has-two-models.md): One release number names two models after a phone's profile changes
 - [same-size-vocabulary-permutes-hidden-units](bugs/same-size-vocabulary-permutes-hidden-units.md): A new vocabulary of equal size permuted an LSTM's gates
 - [scaled-logits-break-first-step](bugs/scaled-logits-break-first-step.md): The first step ruined a random model whose logits have a temperature
-- [scan-delays-heartbeats](bugs/scan-delays-heartbeats.md): Busy aggregators missed heartbeats while they read the cluster's state in small pages
+- [scan-delays-heartbeats](bugs/scan-delays-heartbeats.md): Busy aggregators missed heartbeats because they read the cluster's state in small pages
 - [scattered-unused-values-are-erased](bugs/scattered-unused-values-are-erased.md): Any penalty on the devices erased the unused values of a matrix whose slices had grown
 - [script-release-blocks-withdrawal](bugs/script-release-blocks-withdrawal.md): A release for `zh-Hans` counts as replacing one for `zh`
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights

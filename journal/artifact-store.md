@@ -70,3 +70,13 @@ In one sample at 310 reads a second, the reader used twice the selector's CPU ti
 ### With 0.7.0
 
 The stalls of the first table were never repeated with the benchmark's later measurements. **Does the full-size job still stall on an idle machine of 32 cores, and is its simulator saturated then?**
+
+**It did not stall in three runs,** at eb4058cd on one such machine, with the first table's command and scenario. That table's job had stalled in four of six, before the wave. All versions were verified, and no read or download was wrong or failed.
+
+| Reads a second | Wave | Median read | 99th percentile | `round_ratio` | Simulator's utilization | Readers' |
+|---|---|---|---|---|---|---|
+| 1,467 | 35 s | 0.22 s | 0.40 s | 1.0 | 1.0 | 0.84 |
+| 3,300 | 35 s | 2.7 s | 9.9 s | 1.15 | 1.0 | 1.0 |
+| 1,467 | 5 s | 0.19 s | 0.34 s | 0.84 | 0.94 | 0.36 |
+
+All three are invalid, since the simulator was still saturated. Version 1 took 29 to 30 s, and no later one over 16 s. Which change ended the stall is not known.

@@ -481,12 +481,58 @@ No log says what that store waited for, and I did not reproduce it.
 
 The logs of that loss showed [two floods and a repeated transfer](late-replies.md#the-second-count), which are now fixed. A sixth of the cohorts has neither, and one machine cannot run 95 nodes with 39,000 invited.
 **With these fixes, how long do the 24 jobs wait after the loss of the region with two coordinators, and what for?** That needs the portfolio's machines: one shorter run with profiles, and a whole one that is verified.
+[The answer](#the-thirteenth-and-fifteenth-answers-the-known-causes-are-gone-and-the-wait-is-not-shorter) follows the fifteenth question.
 
 ## The fourteenth question
 
 No secure job has run with 6,000 invited and a model of 8 MB, and one machine lacks the cores to mask 3,600 such updates beside the servers. **Does it publish, and how long are its rounds?**
 That needs the main job's machines, and four more for the key holders.
 
+**It publishes.** One run of c453adf8 (seed 58, four key holders of 8 cores, no fault) had five versions in 258 s, with 3,368 to 3,614 updates each and no abandoned attempt. All five were verified.
+The rounds took 47, 56, 65, 31 and 31 s, against about 7 s without masks, and the accuracy reached 49.6%. The run ended before the target, and it was the build's first on those machines.
+
+Each round was open for its budget of 25 to 61 s. From the close to the publication took 4.4 to 6.0 s, of which the sum's summary and unmasking were 0.8 to 2.4 s.
+The three key holders whose samples I read used 0.4 cores and 0.3 GB, and an aggregator's machine 3.3 of its 8 cores. So the plan's budget set the pace, and no machine. I did not examine why it first grew.
+
 ## The fifteenth question
 
 The verified run of the thirteenth question had two elections and 3.8 GB, and I found [a cause](bugs/impaired-coordinator-wins-election.md) [for each](bugs/failed-request-keeps-its-blobs.md). **Does the code with those fixes meet these two targets?** That needs the same machines once more.
+
+## The thirteenth and fifteenth answers: the known causes are gone, and the wait is not shorter
+
+Each column is one run on other machines, with the region of the cluster's leader cut off. **The differences between their waits are smaller than those between their machines, so they show neither a gain nor a loss.**
+All are invalid. In the new ones, 19 to 26 of the 45 phone machines had a saturated process. None of the new builds had a discarded run. No attempt was abandoned.
+
+| | 57d3ae00 | First fixes, profiled | All but two fixes | With those two | Target |
+|---|---|---|---|---|---|
+| Seconds of load without the region | 150 | 80 | 150 | 148 | |
+| The worst steal of a survivor in 15 s of that, % | 22 | 15 | 40 | 45 | |
+| Each job's longest wait above its median round, s | 8 to 47 | 10 to 30 | 9 to 38 | **10 to 44** | 15 |
+| The median job; jobs within 15 s | 16; 11 | 16; 11 | 21; 4 | **17.5; 11** | |
+| The longest store of a job of 6,000, s | 38.8 | 8.0 | 12.2 | **8.2** | |
+| Shards that moved before the loss | 28 | 4 | 4 | **10** | |
+| Aggregators that called themselves `flapping` | 10 | 1 | 3 | 4 | |
+| Elections before the loss; after it | 0; 1 | 0; 1 | 0; 2 | **0; 1** | 0; 1 |
+| Most jobs on one survivor | 9 | 9 | 15 | **9** | 10 |
+| A coordinator with its worker, GB | 3.03 | 3.04 | 3.76 | **3.76** | 3 |
+| Verified versions | All 441 | Not tried | All 350 | **All 408** | All |
+
+- The second column has the first fix of [the manifests](late-replies.md#the-second-count), which failed, and the scans' pages. Its load ended with the partition still in force.
+- The third lost the middle region, so its survivors were 100 ms apart instead of 150. A coordinator lagged by 0.1 to 0.2 s already before the loss.
+- The fourth is f8d7fb8b. Its fault came 30 s later than planned, so its load ended before the region returned, and the catch-up ran without load.
+- The first column is counted again by this table's rule, which differs by up to 1 s per job from the table above.
+
+**Where a job's wait goes,** from the fourth run's logs. A usual round is open for 6 to 12 s, and published 3 s after its close.
+
+| Seconds after the loss | What happens | Avoidable? |
+|---|---|---|
+| 0 to 4 | etcd elects a leader, and the first transactions time out. | About 2 s, with a shorter timeout |
+| 4 to 7 | The survivors see no heartbeats for 2 s, and elect a leader. | No |
+| 7 to 20 | Shards move, and a third of the phones repeat their downloads or uploads. Most open rounds close from 12 to 20 s. | Only by closing with fewer updates |
+| Then 4 to 21 s more | **All those rounds now close together,** and each needs all three survivors, which publish about one version a second. The queue of 24 takes about 20 s. | With more capacity per coordinator |
+
+So the floor of 8 s holds only for the first jobs of that queue. The last ones cannot meet 15 s unless three coordinators publish about three times as fast, which is speed work and no bug.
+The worst waits came later, in rounds whose quorum took 30 to 45 s. In the third run the two that I followed had a shard on a machine with 45% to 50% of steal, which the cluster does not set aside. In the fourth I did not follow them.
+
+**Memory.** In both of the last runs, the peak was that of a survivor with a short lag, whose peers were slow. It keeps each derived version until they have theirs, which would explain up to 1 GB. That is reasoned and not measured.
+Removing [the reference cycle](bugs/failed-request-keeps-its-blobs.md) did not lower the peak, so that guess was wrong. On the virtual clock, with a slow follower and a lost region, the new code retained no more versions or sums than the old.

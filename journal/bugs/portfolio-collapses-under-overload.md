@@ -2,8 +2,8 @@
 
 Status: open
 
-**The stall is fixed, and the wait is still too long.** In the latest run, 24 full-size jobs kept publishing while a region was cut off for 150 s, lost no attempt, and had all 441 versions verified.
-Each job's longest wait was 8 to 27 s above its usual round, and one job's 48 s, against a target of 15 s and a floor of about 8 s. A coordinator with its worker had 3.03 GB, against a target of 3 GB.
+**The stall is fixed, and the wait is still too long.** In the latest run, 24 full-size jobs kept publishing while a region was cut off for 150 s, lost no attempt, and had all 408 versions verified.
+Each job's longest wait was 10 to 44 s above its usual round, and 17.5 s in the median, against a target of 15 s. A coordinator with its worker had 3.76 GB, against a target of 3 GB.
 
 | [Run](../time-breakdown.md) | Before a loss | After a region's loss | Verified |
 |---|---|---|---|
@@ -14,6 +14,8 @@ Each job's longest wait was 8 to 27 s above its usual round, and one job's 48 s,
 | deead80c again | Rounds of 19 to 25 s | 3 versions in 95 s | Not tried |
 | 77aff7f2 | Rounds of 14 to 16 s | Waits of 23 to 42 s, and at most 10 jobs on one coordinator | All 368 |
 | 57d3ae00 | Rounds of 13 to 15 s | Waits of 23 to 40 s and one of 60 s, one election, and at most 9 jobs on one coordinator | All 441 |
+| Two runs with the first of the fixes below | Rounds of 11 to 17 s | Waits of 10 to 30 s and of 9 to 38 s above those, and once two elections and 15 jobs on one coordinator | None; all 350 |
+| f8d7fb8b | Rounds of 10 to 15 s | Waits of 10 to 44 s above those, one election, and at most 9 jobs on one coordinator | All 408 |
 
 ## After a region's loss
 
@@ -28,8 +30,18 @@ That all jobs sent their versions at once was [a second cause](../overload-contr
 **What remained at 77aff7f2.** Blobs, sums and the optimizer shared a thread and an interpreter lock with the commits, so every step took two to three times as long on three coordinators.
 The optimizer now runs in [a worker process](../worker-process.md), and blobs and sums still cross the loop. [No store, plan or move of a shard is repeated](../control-path.md) without need, and a round has one commit less.
 
-**Those changes halved the time from a close to the next opening, but not the wait after a loss** ([run](../time-breakdown.md#the-loss-of-a-region)). The survivors' loops still lag for a minute, and one store took 39 s
-after only two of the three had derived its version. **Next:** find what that store waited for, and take the blobs off the loop.
+**Those changes halved the time from a close to the next opening, but not the wait after a loss** ([run](../time-breakdown.md#the-loss-of-a-region)).
+
+**Five further causes are fixed, and three runs on other machines show no shorter wait.** They are [the stores](store-waits-for-lost-followers.md), [the selectors' manifests](selectors-flood-coordinators-for-manifests.md),
+[the scans](scan-delays-heartbeats.md), [an impaired winner of the election](impaired-coordinator-wins-election.md) and [etcd's returning leadership](etcd-leadership-returns-to-paused-machine.md).
+[The runs](../time-breakdown.md#the-fifteenth-question) split a wait into its parts. These remain:
+
+| Cause | Next |
+|---|---|
+| After the failover all rounds close together, and three coordinators publish about one version a second. | Take the blobs and sums off the loop. |
+| A coordinator or aggregator whose host takes 40% of its time keeps its work. The commit time and the link tests exclude the loop's delay, because a node's own load would otherwise move its work in circles. | Steal does not depend on that load, and could be an impairment. It moved between machines within 15 to 30 s, so it needs a long window. Not tried. |
+| Without a fault, 4 to 10 shards still move, when a late watch makes an aggregator scan several times in a row. | Write heartbeats beside a scan, or poll late aggregators as coordinators are. Not tried. |
+| A fast survivor probably keeps the versions that its slow peers still derive. | Measure that, and drop a version's blobs once they are on its disk. |
 
 ## While the fleet arrives
 

@@ -1,4 +1,4 @@
-# Busy aggregators missed heartbeats while they read the cluster's state in small pages
+# Busy aggregators missed heartbeats because they read the cluster's state in small pages
 
 Status: fixed
 
@@ -12,6 +12,9 @@ A second cause showed on a surviving coordinator, whose commits took 6 s and one
 
 **Fix.** A scan reads the heartbeats as a range of their own, with 168 in a page, and the watched keys only from the watch's revision. A range without values gets a ninth of a reply instead of half, so an ordinary read has 149 heartbeats instead of 84.
 A scan that starts after a transaction's reply serves that transaction, whichever member answers it.
+
+**Result.** In three later runs on other machines, 4, 4 and 10 shards moved without a fault. That is still more than with 0.6.0, whose aggregators were less busy. In the cases that I read, a node's watch was late on a full link,
+so that it scanned several times in a row, or its loop was slow. That part remains [open](portfolio-collapses-under-overload.md).
 
 **Not built.** Pages sized by the usual value need a fallback for etcd 3.4's limit and another for slow links. Polling late aggregators, as for coordinators, would hide the delay and keep it in every read.
 
