@@ -56,11 +56,9 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 
 | Area | Lead |
 |---|---|
-| Leadership | Placement stops while the cluster's leader is alive but unready. An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
+| Leadership | An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
 | Rounds | With a replica in every other domain, a slow aggregator that is set aside still delays every commit. A cut between one aggregator and the coordinators slowed jobs to a third, probably since only a failing job or shard starts the probes. A secure round reopens only for its quorum. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. |
-| Speed changes | Without a fault, 7 to 28 shards moved in the portfolio, against at most 2 with 0.6.0. One store took 39 s after a region's loss. With more than four derivations, a step holds its slot while it fetches its parent. |
-| Scale | Release waves at full size stalled during the portfolio runs, and the cause is unexamined. |
 
 These leads were examined later.
 
@@ -68,6 +66,10 @@ These leads were examined later.
 |---|---|
 | An app that declares nothing moves to a flagged release | [Reproduced and fixed](bugs/withdrawal-moves-undeclared-app-to-flagged-release.md). |
 | Only the client refuses a restore | [Fixed](bugs/server-restores-withdrawn-remaining-release.md). |
+| Placement stops while the cluster's leader is unready | [Reproduced and fixed](bugs/unready-leader-moves-no-job.md). |
+| Up to 28 shards moved in the portfolio without a fault | [A regression, which is fixed](bugs/scan-delays-heartbeats.md). 4 to 10 still move. |
+| One store took 39 s, and a step holds its slot while it fetches its parent | [The first is fixed, and the second refuted](bugs/store-waits-for-lost-followers.md). |
+| Release waves stalled at full size | [Not reproduced in three runs](artifact-store.md#with-070). |
 | `-0.0` in Kotlin | [Reproduced and fixed](bugs/kotlin-declines-negative-zero.md). |
 | `--set cohort_size` lowers an explicit `quorum = 3000` | Reproduced. It is the released rule that a quorum equal to its default follows the cohort, since a record does not store which keys were explicit. Set both keys. |
 | Constant buffers drift in a secure job | [Reproduced and fixed](bugs/secure-rotation-error-moves-constant-buffer.md). |
