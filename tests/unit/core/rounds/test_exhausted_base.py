@@ -65,7 +65,7 @@ def test_base_is_exhausted_only_by_a_cohort_that_was_selected_after_a_shortage(
 @pytest.mark.parametrize(("listed_count", "is_exhausted"), [(0, False), (19, False), (20, True)])
 def test_aborts_count_only_up_to_the_devices_in_earlier_sums(listed_count, is_exhausted):
     job = SimpleNamespace(
-        config=SimpleNamespace(quorum=20, invitation_limit=30),
+        config=SimpleNamespace(quorum=20, invitation_limit=30, privacy=None),
         latest=SimpleNamespace(version=3),
         base_counts=BaseCounts(3, (0, 0, 0, 0), listed_device_count=listed_count),
         ended_rounds=[],
