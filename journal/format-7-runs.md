@@ -17,7 +17,21 @@ Each tester had the code, the promises and the known bugs, and showed every find
 | The fixes of gates and guards | 8 |
 
 The six testers of changes found 39 bugs, and the three of unchanged code 17. A test that fails without its fix shows only that the reported case is gone.
-No tester has run the fixes of those 39 bugs. The nginx configuration and the key holders' retention of sums were read but not run, and the limit on tensors was neither.
+The key holders' retention of sums was read but not run, and the limit on tensors was neither.
+
+Three testers of the speed work and of the next fixes found 8 bugs. Six more then tested the faster system:
+
+| Scope | Finds | What passed |
+|---|---|---|
+| Clients' records under faults | 3, all of availability | Eight runs with up to five coordinators, two replicas, eight jobs and models of 12 MB, and 17 sustained faults |
+| Clients and connectors | 7 | Three languages' apps of 0.6.0 that upgraded, through 133 kills, with 165 verified versions |
+| Operator's tools | 3, of which 2 were wrong answers during an upgrade | Three rolling upgrades under faults, and backups to a directory and to SeaweedFS |
+| The fixes of starts, failover and receipts | 3, of which 1 was a loss and 2 were regressions | 43 faults, and 26 iterations of reversals and power losses |
+| The fixes of models, gates and key holders | 5, all regressions | An upgrade, pooled gates, and three lost disks of key holders |
+| The fixes of voters and of stalled Raft streams | 3, all regressions | Five coordinators shrunk to three and grown to four, with power losses |
+
+So 10 of the 11 finds in fresh fixes were caused by those fixes. The last fixes of Keras layer names, of the unreachable replica and of the supervisor have had no tester.
+PEFT, Flower, a private job's guard, and restores of secure or private jobs were not run.
 
 ## Generated cases
 
@@ -45,10 +59,19 @@ So no arithmetic was changed for these cases.
 - Three tests that a tester had judged weaker are strict again, except that today's first step has looser bounds than the deleted rule had. The timing bounds of the closing tests are wider since rounds [fail only at their deadline](closing-from-arrivals.md).
 - A reviewer (a model) read the 30 test files that the speed work changed, and judged three weaker. They were tightened again.
   `test_closing_from_arrivals.py` has its timeout of 20 s, which needed [a fix](bugs/unreachable-aggregator-needs-two-redirects.md). `test_held_check_ins.py` runs both sides of the race that it had slept past, and one is [an expected failure](bugs/silent-dropouts-cost-a-deadline.md).
-  `test_guard_sampling.py` allows 1.5 cohorts of scorers per check and version, and two checks per version. Its first bound of 2 cohorts per version was never the product's: it failed at deead80c on 1 of 16 scenario seeds.
+  `test_guard_sampling.py` allows 1.5 cohorts of scorers per check and version, two checks per version, and again 2 cohorts per version. That last bound is not the product's: it failed at deead80c on 1 of 16 scenario seeds.
+  A second reviewer planted defects, and found that `test_early_derivation.py` no longer noticed a plan that was sent after the commit. It does again.
   The [LiteRT and Keras examples](bugs/random-model-without-correct-guess-starts-slowly.md) train longer.
 - The tester of the speed changes injected about 50 faults on slow cores, with models of 1 MB and three coordinators. That is weak evidence against narrow races.
 - The scenarios of `tests/state_machine` draw from one generator, so an unrelated change reshuffles them. `test_isolation.py` and `test_early_derivation.py` have each failed on some other seed.
+  `test_job_gets_other_aggregators_if_no_coordinator_reaches_its_own` has only seconds of margin, and two drafts of other fixes failed it.
+
+## Races in tests
+
+A test asserted that a killed aggregator was listed as dead once its round had published. With faster rounds, that failed on an idle machine, because a shard can move before its owner's heartbeat expires.
+Load hides such a race: all 1,518 tests outside `tests/unit` and `tests/state_machine` ended as expected at a load average of up to 217.
+So the 674 tests of the files that stop or cut off nodes ran once more, with the failure detector 2 s slower and 15% of the watch's events 0.15 s late. None depended on either delay.
+One failed by finding two processes after the demo's exit. The test compared only process IDs, which that machine reused every 30 s, so it now compares start times too. That cause is an inference.
 
 ## Leads
 
@@ -58,6 +81,8 @@ Testers read these in the code or saw them once, and did not reproduce them. Non
 |---|---|
 | Leadership | An idle job moves to a partly partitioned leader. No task observes the failure of the accepting task. |
 | Rounds | With a replica in every other domain, a slow aggregator that is set aside still delays every commit. A cut between one aggregator and the coordinators slowed jobs to a third, probably since only a failing job or shard starts the probes. A secure round reopens only for its quorum. |
+| Supervisor | After a lost write, the members that had it stayed "not a voter yet" for over 90 s, without advice. A cut between two followers alone still waits for TCP's backoff. |
+| Models | A trained model with batch normalization fell from 93% to under 30% in 12 versions if each device had one class, in process. A state that has only a getter, and a dynamically quantized scale, are not loaded. |
 | Upgrades | Later coarse copies and metric weights differ between the nodes of a mixed cluster. |
 
 These leads were examined later.
