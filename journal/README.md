@@ -256,7 +256,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-metrics-cap-example-counts](bugs/secure-metrics-cap-example-counts.md): A secure job's metric means count at most `max_example_count` examples per device
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [silent-dropouts-cost-a-deadline](bugs/silent-dropouts-cost-a-deadline.md): A round that silent dropouts leave below its quorum waits for its whole deadline
-- [silent-suspect-member-votes](bugs/silent-suspect-member-votes.md): A lagging member joins a reverted one whose node does not answer
 - [tiny-minority-of-trained-model-is-rejected](bugs/tiny-minority-of-trained-model-is-rejected.md): An honest minority that exceeds the first round's norm limit is rejected
 - [two-full-disks-stop-reads](bugs/two-full-disks-stop-reads.md): Reads stop while another program has filled the disks of two coordinators of three
 - [two-generated-cases-lost-accuracy](bugs/two-generated-cases-lost-accuracy.md): Two generated cases end just over 0.5 points below d4def0b
@@ -781,6 +780,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [shared-storage-tie-breaks-private-job](bugs/shared-storage-tie-breaks-private-job.md): A private job hardly learned if two parameters shared their storage
 - [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
 - [signing-refusal-is-outvoted](bugs/signing-refusal-is-outvoted.md): A key holder's refusal after the dry run was outvoted
+- [silent-suspect-member-votes](bugs/silent-suspect-member-votes.md): A lagging member joined a reverted one whose node did not answer
 - [simulator-hides-repeated-devices](bugs/simulator-hides-repeated-devices.md): A second secure simulation of one model stalls without a cause
 - [single-holders-budget-spreads](bugs/single-holders-budget-spreads.md): One key holder's record of another budget spread, and blocked a private job for good
 - [single-large-update-blocks-job](bugs/single-large-update-blocks-job.md): One large update cost a secure job of plain averaging two sums

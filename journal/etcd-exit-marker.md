@@ -48,12 +48,41 @@ At first only a suspect member waited, and one whose etcd had failed preceded no
 
 - Whoever sees a suspect log also needs the witnesses of a rebooted host. Otherwise the lagging member could join the running suspect one while the holder's node is down.
 - Each start checks twice, the second time after it has reported that it runs. So the last of any majority to check sees all its other members, and the holder ahead of itself. With one check, the model loses the write.
-- A failed member keeps its rank only if its log is ahead of every member that runs or has not failed. An exit by a signal counts like any other.
+- While every node answers, a failed member keeps its rank only if its log is ahead of every member that runs or has not failed. An exit by a signal counts like any other.
 - A node of 0.6.0 reports nothing, and counts as running.
 
 The model in `test_start_order.py` interleaves the checks with exits, pauses, crashes and power losses. My first rule deadlocked in 40 of 6,000 seeds with four members, and in 33 with five:
 two failed members had equal best logs, and the one that would have recovered waited for the other. Now a member that checks counts its own log as available.
 30,000 seeds each with three, four and five members then had no loss and no deadlock.
+
+### A node that does not answer
+
+A node can be paused or cut off while its etcd runs. Its suspicion was then invisible, which [lost the write](bugs/silent-suspect-member-votes.md).
+
+| Option | Verdict |
+|---|---|
+| Every start waits for every node | One failed coordinator would block each restart of another. |
+| Whoever sees a suspect log stores the suspicion as its own | Two members could renew each other's forever, and each power loss would reach every disk. Not built. |
+| The majority that stores a start's counter also stores `has_suspect_peer`, and reports it | Chosen. Any later start asks a majority, which overlaps that one. |
+
+- Only a member's own suspicion is copied, and only in the request just before its etcd starts. Beside a quorum, the member has already committed an entry and cleared it by then.
+- A coordinator with a copy proposes an empty entry through any member, whether or not its own etcd runs. The commit clears the copy, unless another one has arrived since the proposal.
+  So a suspect member that is lost later blocks nothing.
+- The copy alone was not enough with five. The last member of a majority sees one member fewer for each absent node, so it must count one holder more.
+  A failed member therefore keeps its rank unless its entries are on more other members than there are absent ones. Counting an absent member as running instead would deadlock after a power loss with one coordinator down.
+- That rule also makes a suspect member wait for lagging members of 0.6.0: one that answers counts as running, and the rule allows for one that does not.
+
+I first added paused and silent nodes to the model's other faults. That found the known loss in only 4 of 10,000 seeds, and the second one in none of 30,000, because a holder usually resumed first.
+With the holders paused throughout, these many of 3,000 seeds lose the write:
+
+| Rules | 3 members | 5 members |
+|---|---|---|
+| Without the copy | 56 | 10 |
+| Without the count of absent members | | 15 |
+| The same, with every lagging member on 0.6.0 | | 29 |
+| Both rules, with or without such members | 0 | 0 |
+
+30,000 seeds each with three, four and five members had no loss and no deadlock. The model ends at the first election, so only the other tests cover the clearing.
 
 ## Cost
 
@@ -61,13 +90,14 @@ two failed members had equal best logs, and the one that would have recovered wa
 - After a power loss, the members outside the first majority start after the election. One whose two peers cannot reach each other, or whose peer's etcd is paused, waits until that ends.
 - If an etcd keeps failing after a power loss, and its log is ahead of both others, the cluster waits until it is repaired or its directory is emptied. Those entries may be unconfirmed, but nothing shows it.
   A coordinator that stays down after a power loss needs the same step. So does a node of 0.6.0 whose etcd cannot vote.
-- `state.json` has `is_learner` and `is_log_suspect`, and a witness message `start_status`. A node of 0.6.0 ignores them.
+- The same holds for a suspect coordinator of three that is lost between its start and the next commit, since it looks like a silent one.
+  With one of five down after a power loss, a failing etcd blocks the start if at most one other member has its last entry.
+- `state.json` has `is_learner`, `is_log_suspect` and `has_suspect_peer`, and a witness message `start_status`. A node of 0.6.0 ignores them.
 
 ## What it does not cover
 
 - A virtual machine that is reverted with its memory, [which no rule can recognize](bugs/old-disk-of-release-0-5-is-trusted.md).
 - A mounted volume that is reverted under the running etcd, which then crashes before its next counter. The kernel then marks the reverted state.
-- The loss of the disk of the write's other holder.
-- A lagging member that cannot know of the suspect log when it starts: it runs 0.6.0, or the suspect member's etcd runs while its node does not answer.
-  Either needs the holder's etcd to be paused too, and the suspect member to have started first.
+- The loss of a second disk: that of the write's other holder, or that of the only copy of the suspicion which a lagging member can reach.
+- A coordinator of 0.6.0 has no exit marker, and stores no copy. So its own reversal goes unnoticed, and an upgraded lagging member can miss the suspicion of a silent node.
 - A lagging member that crashed within 0.2 s of its promotion, and so still reports that it is a learner.

@@ -85,6 +85,7 @@ class EtcdMember:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._witness.run(self._session))
                 tasks.create_task(self.space.run(self._session, self._find_peer_urls))
+                tasks.create_task(self._track_peer_suspicion())
                 await self._supervise_etcd()
 
     async def transfer_leadership(self, name: str) -> bool:
@@ -191,6 +192,7 @@ class EtcdMember:
         """Any copy of the disk from before this start must be recognized as old afterwards."""
         witness = self._witness
         await witness.advance_counter()
+        # If this log is suspect, a majority stores that, so every later start learns of it.
         peers = await self._consult_majority(is_durable=True)
         # Of two members that start at once, at least one now sees that the other is running.
         if self._is_start_ordered(peers):
@@ -261,7 +263,7 @@ class EtcdMember:
         await witness.load_log_position()
         statuses = {name: peers[name].start_status for name in voter_names & peers.keys()}
         statuses[own_name] = structs.replace(witness.get_start_status(), is_running=False)
-        names = list_preferred_voters(own_name, statuses)
+        names = list_preferred_voters(own_name, statuses, len(voter_names) - len(statuses))
         if len(names) <= len(voter_names) // 2:
             return
         try:
@@ -277,6 +279,22 @@ class EtcdMember:
                 f"{_SUSPECT_LOG_REASON}, so {names} must elect a leader first{advice}: {error}"
             ) from error
         await witness.record_quorum_commit()
+
+    async def _track_peer_suspicion(self) -> None:
+        """A suspicion can arrive while this etcd votes, and must also end if it never runs."""
+        while True:
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+            if self._witness.has_suspect_peer:
+                urls = [self._member.client_listener.url, *await self._find_peer_urls()]
+                with contextlib.suppress(MembershipError, OSError):
+                    await self._resolve_peer_suspicion(self._create_admin(urls))
+
+    async def _resolve_peer_suspicion(self, admin: EtcdAdmin) -> None:
+        """Raises `MembershipError` if a peer's log is suspect and no quorum commits an entry."""
+        if self._witness.has_suspect_peer:
+            suspicion_count = self._witness.suspicion_count
+            await admin.commit_empty_entry()
+            await self._witness.clear_peer_suspicion(suspicion_count)
 
     async def _rejoin_cluster(self, peers: _Peers, reason: str) -> dict[str, str]:
         """Replace this member by a learner with no data. Return the members' peer URLs."""
@@ -373,6 +391,7 @@ class EtcdMember:
                     cluster_id = await local_admin.establish_cluster_id(proposed_id)
                     await self._witness.record_cluster_id(cluster_id)
                 await self._update_voters()
+                await self._resolve_peer_suspicion(local_admin)
                 await self._witness.record_voter()
                 break
             except (MembershipError, OSError) as error:

@@ -54,6 +54,8 @@ class MemberState(Struct, frozen=True):
     is_learner: bool = False
     # True from a locked exit marker, which the next start overwrites, until a quorum commits.
     is_log_suspect: bool = False
+    # True from another voter's start on a suspect log until a quorum commits.
+    has_suspect_peer: bool = False
     voters: VoterList | None = None
 
 

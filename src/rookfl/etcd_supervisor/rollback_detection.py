@@ -84,8 +84,11 @@ class Witness:
         self.log_position: LogPosition | None = None
         self.is_etcd_running = False
         self.has_etcd_failed = False
-        # The next write of the state stores it.
+        # The next write of the state stores these two.
         self.voters = self._stored.voters
+        self.has_suspect_peer = self._stored.has_suspect_peer
+        # How many starts on a suspect log the other coordinators have announced to this process.
+        self.suspicion_count = 0
         self.streams = StreamMonitor()
         self._run_id = secrets.token_hex(8)
         self.is_counting = False
@@ -170,6 +173,7 @@ class Witness:
             has_failed=self.has_etcd_failed or not self.is_writable,
             is_log_suspect=self._stored.is_log_suspect,
             log_position=self.log_position,
+            has_suspect_peer=self.has_suspect_peer,
         )
 
     async def update_log_position(self) -> None:
@@ -224,6 +228,12 @@ class Witness:
     async def record_quorum_commit(self) -> None:
         """The others have committed an entry, so a quorum has all that this log may have lost."""
         await self._store_state(is_log_suspect=False)
+
+    async def clear_peer_suspicion(self, suspicion_count: int) -> None:
+        """A quorum has committed an entry that was proposed at that value of `suspicion_count`."""
+        if suspicion_count == self.suspicion_count:
+            self.has_suspect_peer = False
+            await self._store_state()
 
     async def run(self, session: aiohttp.ClientSession) -> None:
         """Store and exchange the counters periodically, until cancelled."""
@@ -290,6 +300,11 @@ class Witness:
             raise web.HTTPBadRequest(text=str(error)) from error
         self._merge_message(message)
         if message.is_durable:
+            # The sender is about to start etcd. Its own `has_suspect_peer` is not copied, or two
+            # coordinators could renew each other's forever.
+            if message.start_status.is_suspect_voter and not self._is_of_other_cluster(message):
+                self.has_suspect_peer = True
+                self.suspicion_count += 1
             try:
                 await self._store_state()
             except OSError as error:
@@ -386,6 +401,7 @@ class Witness:
                 voters=self.voters,
                 is_learner=is_replaced or (stored.is_learner and not is_voter),
                 is_log_suspect=stored.is_log_suspect if is_log_suspect is None else is_log_suspect,
+                has_suspect_peer=self.has_suspect_peer,
             )
             if state != stored:
                 await self._run_blocking(lambda: directory.write_state(state))

@@ -25,16 +25,28 @@ class StartStatus(Struct, frozen=True):
     is_log_suspect: bool = False
     # None until it is read. The log of a running etcd can be ahead of it.
     log_position: LogPosition | None = None
+    # Another voter may run etcd on a suspect log, even if its node does not answer.
+    has_suspect_peer: bool = False
+
+    @property
+    def is_suspect_voter(self) -> bool:
+        return self.is_log_suspect and self.can_vote
 
 
 def has_suspect_voter(statuses: Iterable[StartStatus]) -> bool:
-    return any(status.is_log_suspect and status.can_vote for status in statuses)
+    return any(status.is_suspect_voter or status.has_suspect_peer for status in statuses)
 
 
-def list_preferred_voters(own_name: str, statuses: Mapping[str, StartStatus]) -> list[str]:
-    """Return the members that precede `own_name`, which waits if they are a majority."""
+def list_preferred_voters(
+    own_name: str, statuses: Mapping[str, StartStatus], absent_count: int = 0
+) -> list[str]:
+    """Return the members that precede `own_name`, which waits if they are a majority.
+
+    `absent_count` voters have no status. Each may run etcd, and is missing from the result.
+    """
     voters = {name: status for name, status in statuses.items() if status.can_vote}
-    # A failed member may never run, so it has a priority only if none of these has its entries.
+    # A failed member may never run, so it has no priority if more than `absent_count` of these
+    # have its entries.
     available_positions = {
         name: status.log_position
         for name, status in voters.items()
@@ -45,6 +57,8 @@ def list_preferred_voters(own_name: str, statuses: Mapping[str, StartStatus]) ->
         other_positions = (item for key, item in available_positions.items() if key != name)
         if status.is_running or status.log_position is None:
             priorities[name] = _MAX_PRIORITY, name
-        elif not status.has_failed or status.log_position > max(other_positions, default=()):
+            continue
+        holder_count = sum(position >= status.log_position for position in other_positions)
+        if not status.has_failed or holder_count <= absent_count:
             priorities[name] = status.log_position, name
     return sorted(name for name in priorities if priorities[name] > priorities.get(own_name, ()))

@@ -32,6 +32,7 @@ class MemberGroup:
         self.session = session
         self.members = {}
         self.tasks = {}
+        self.runners = {}
         self.written_keys = set()
 
     def spawn_members(self, *indices):
@@ -43,6 +44,7 @@ class MemberGroup:
         config, application = self.configs[index], web.Application()
         application.add_routes(self.members[index].routes)
         runner = web.AppRunner(application, shutdown_timeout=0.1, access_log=None)
+        self.runners[index] = runner
         await runner.setup()
         try:
             listener = config.peer_listener

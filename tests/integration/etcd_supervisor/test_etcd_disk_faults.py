@@ -553,6 +553,90 @@ async def test_repaired_member_waits_for_the_reverted_member_that_started(create
     await group.assert_recovered(1)
 
 
+async def start_reverted_member(group, tmp_path):
+    """Member 1 runs etcd, member 2 waits, and only the returned file starts the etcd of 0."""
+    await revert_last_write(group)
+    start_flag = delay_etcd_start(group, 0, tmp_path / "slow-etcd")
+    failure_flag = fail_etcd_starts(group, 2, tmp_path / "failing-etcd")
+    group.spawn_members(0, 2)
+    await wait_until(lambda: group.members[2]._witness.has_etcd_failed)
+    group.spawn_members(1)
+    await wait_until(lambda: group.find_etcd_process(1))
+    await assert_majority_waits(group)
+    failure_flag.unlink()
+    return start_flag
+
+
+async def test_lagging_member_waits_for_a_reverted_member_whose_node_is_silent(
+    create_group, tmp_path
+):
+    group = await create_group()
+    start_flag = await start_reverted_member(group, tmp_path)
+    await group.runners[1].cleanup()
+    await assert_majority_waits(group, "can show that")
+
+    # Only the disk of member 0 then has the suspicion.
+    await group.kill_members(0, 2)
+    directory = group.get_directory(2)
+    directory.write_state(structs.replace(directory.read_state(), has_suspect_peer=False))
+    group.spawn_members(0, 2)
+    await assert_majority_waits(group, "can show that")
+
+    await group.kill_members(1)
+    group.spawn_members(1)
+    start_flag.touch()
+    await group.wait_for_voters(0, 1, 2)
+    await group.assert_recovered(1)
+
+
+async def test_reverted_member_waits_for_a_failed_holder_while_a_node_is_silent(
+    create_group, tmp_path
+):
+    group = await create_group(5)
+    await group.kill_members(4)
+    await revert_last_write(group)
+    await group.kill_members(3)
+    # Members 0 and 3 have the write. Members 2 and 4 run etcd, and lack one vote for a quorum.
+    start_flag = delay_etcd_start(group, 0, tmp_path / "slow-etcd")
+    failure_flag = fail_etcd_starts(group, 3, tmp_path / "failing-etcd")
+    group.spawn_members(0, 2, 3, 4)
+    witnesses = [group.members[index]._witness for index in (0, 3)]
+    await wait_until(lambda: witnesses[1].has_etcd_failed)
+    await wait_until(lambda: group.find_etcd_process(2) and group.find_etcd_process(4))
+    await group.runners[4].cleanup()
+    group.spawn_members(1)
+    await wait_until(lambda: all(w.log_position for w in witnesses) or group.members[1].is_voting)
+    await assert_majority_waits(group)
+
+    start_flag.touch()
+    failure_flag.unlink()
+    await group.wait_for_voters(0, 1, 2, 3, 4)
+    await group.assert_recovered(1)
+
+
+async def test_suspect_member_that_stays_down_blocks_no_restart_after_a_commit(
+    create_group, tmp_path
+):
+    group = await create_group()
+    start_flag = await start_reverted_member(group, tmp_path)
+    await group.runners[1].cleanup()
+    start_flag.touch()
+    await group.wait_for_voters(0, 1, 2)
+    await group.kill_members(0, 1, 2)
+    await group.start_members(0, 2)
+    await group.assert_complete_data(2)
+
+
+async def test_power_loss_beside_a_quorum_leaves_no_suspicion_on_the_others(create_group):
+    group = await create_group()
+    path = group.get_directory(1).exit_marker_file
+    locked_marker = path.read_bytes()
+    await group.kill_members(1)
+    path.write_bytes(locked_marker)
+    await group.start_members(1)
+    assert [group.members[index]._witness.suspicion_count for index in (0, 2)] == [0, 0]
+
+
 async def test_members_wait_for_the_only_log_with_a_write_while_its_etcd_fails(
     create_group, tmp_path
 ):

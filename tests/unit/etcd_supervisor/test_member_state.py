@@ -5,7 +5,9 @@ import json
 import shutil
 import tempfile
 from pathlib import Path
+from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -15,7 +17,8 @@ from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.log_checkpoint import LogCheckpoint
 from rookfl.etcd_supervisor.member_state import MemberDirectory, MemberState, request_bootstrap
 from rookfl.etcd_supervisor.process import EtcdOutput, create_environment
-from rookfl.etcd_supervisor.rollback_detection import Witness
+from rookfl.etcd_supervisor.rollback_detection import Witness, WitnessMessage
+from rookfl.etcd_supervisor.start_order import StartStatus
 from rookfl.system.errors import ClusterError
 
 NAME = "coordinator-0"
@@ -42,6 +45,32 @@ def test_only_replacement_clears_the_evidence_of_an_old_disk(counter, witnessed,
 
     with tempfile.TemporaryDirectory() as cluster_directory:
         asyncio.run(check_witness(create_config(cluster_directory)))
+
+
+async def send_start_status(witness, is_durable=True, cluster_id="own", **fields):
+    status = StartStatus(is_running=True, **fields)
+    message = WitnessMessage({}, "", is_durable, {}, "coordinator-1", cluster_id, status)
+    await witness.handle_exchange(AsyncMock(**{"read.return_value": msgspec.json.encode(message)}))
+
+
+async def test_peer_suspicion_lasts_from_a_suspect_start_until_a_later_commit(tmp_path):
+    config = create_config(tmp_path)
+    directory = MemberDirectory(config)
+    directory.write_state(MemberState(counter=1, cluster_id="own"))
+    witness = Witness(config, directory, "", "token")
+    await send_start_status(witness, has_suspect_peer=True)
+    await send_start_status(witness, is_log_suspect=True, can_vote=False)
+    await send_start_status(witness, is_log_suspect=True, is_durable=False)
+    await send_start_status(witness, is_log_suspect=True, cluster_id="other")
+    assert not witness.get_start_status().has_suspect_peer
+
+    await send_start_status(witness, is_log_suspect=True)
+    earlier_count = witness.suspicion_count
+    await send_start_status(witness, is_log_suspect=True)
+    await witness.clear_peer_suspicion(earlier_count)
+    assert Witness(config, directory, "", "token").get_start_status().has_suspect_peer
+    await witness.clear_peer_suspicion(witness.suspicion_count)
+    assert not Witness(config, directory, "", "token").get_start_status().has_suspect_peer
 
 
 def test_bootstrap_request_is_ignored_after_a_start(tmp_path):

@@ -7,7 +7,6 @@ import pytest
 from msgspec import structs
 
 from rookfl.etcd_supervisor.start_order import StartStatus, has_suspect_voter, list_preferred_voters
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 CONFIRMED_POSITION = 1, 5
 SEEDS = range(1500)
@@ -24,22 +23,31 @@ class Member:
     is_position_loaded: bool = False
     is_paused: bool = False
     is_always_failing: bool = False
+    # The node's etcd runs on in both cases. A silent node still sends its own requests.
     is_node_paused: bool = False
+    is_node_silent: bool = False
+    has_suspect_peer: bool = False
+    is_of_release_0_6: bool = False
 
     def get_status(self):
+        if self.is_of_release_0_6:
+            return StartStatus(is_running=True)
         position = self.position if self.is_position_loaded else None
         is_running = self.phase in ("starting", "running")
-        return StartStatus(
-            is_running, self.can_vote, self.has_failed, self.is_log_suspect, position
-        )
+        flags = is_running, self.can_vote, self.has_failed, self.is_log_suspect
+        return StartStatus(*flags, position, self.has_suspect_peer)
+
+    def is_answering(self):
+        return self.phase != "down" and not (self.is_node_paused or self.is_node_silent)
 
 
 class Model:
     """Each `yield` is a point at which another member, or a fault, can run."""
 
-    def __init__(self, seed, member_count, check_count=2):
+    def __init__(self, seed, member_count, check_count=2, should_copy_suspicion=True):
         self.random = random.Random(seed)
         self.quorum_size, self.check_count = member_count // 2 + 1, check_count
+        self.should_copy_suspicion = should_copy_suspicion
         self.members, self.supervisors = {}, {}
         # A quorum has acknowledged the entry, and the first of its members has lost it.
         for index, name in enumerate(self.random.sample("abcde", member_count)):
@@ -47,12 +55,15 @@ class Model:
             position = 1, self.random.randint(5, 6) if has_entry else self.random.randint(3, 4)
             self.members[name] = Member(position, index == 0 or self.random.random() < 0.4)
         self.leader_position = None
+        self.faults = ["exit", "pause", "crash", "power loss", "failure", "start"]
 
-    def exchange_statuses(self, own_name):
+    def exchange_statuses(self, own_name, is_durable=False):
         statuses = {}
+        is_suspect = is_durable and self.members[own_name].get_status().is_suspect_voter
         for name, member in self.random.sample(list(self.members.items()), len(self.members)):
             yield
-            if name != own_name and member.phase != "down" and not member.is_node_paused:
+            if name != own_name and member.is_answering():
+                member.has_suspect_peer |= is_suspect and self.should_copy_suspicion
                 statuses[name] = member.get_status()
         yield
         return statuses
@@ -69,17 +80,29 @@ class Model:
             return False
         member.is_position_loaded = True
         statuses[name] = structs.replace(member.get_status(), is_running=False)
-        return len(list_preferred_voters(name, statuses)) < self.quorum_size
+        absent_count = len(self.members) - len(statuses)
+        return len(list_preferred_voters(name, statuses, absent_count)) < self.quorum_size
+
+    def record_start(self, name):
+        """Like `EtcdMember._record_start`."""
+        member = self.members[name]
+        member.phase = "starting"
+        statuses = yield from self.exchange_statuses(name, is_durable=True)
+        if 1 + len(statuses) < self.quorum_size:
+            return False
+        if self.check_count == 1 or not has_suspect_voter(
+            [member.get_status(), *statuses.values()]
+        ):
+            return True
+        return (yield from self.check_start(name))
 
     def supervise_member(self, name):
         member = self.members[name]
         while True:
             member.phase = "waiting"
-            for _ in range(self.check_count):
-                if not (yield from self.check_start(name)):
-                    break
-                member.phase = "starting"
-            else:
+            if member.is_of_release_0_6 or (
+                (yield from self.check_start(name)) and (yield from self.record_start(name))
+            ):
                 member.phase = "running"
                 while member.phase == "running" and not member.is_always_failing:
                     yield
@@ -95,11 +118,15 @@ class Model:
 
     def inject_fault(self):
         name, member = self.random.choice(list(self.members.items()))
-        fault = self.random.choice(["exit", "pause", "crash", "power loss", "failure", "start"])
+        fault = self.random.choice(self.faults)
         if fault == "exit" and member.phase == "running":
             member.phase = "waiting"
         elif fault == "pause":
             member.is_paused = not member.is_paused
+        elif fault == "node pause":
+            member.is_node_paused = not member.is_node_paused
+        elif fault == "silence":
+            member.is_node_silent = not member.is_node_silent
         elif fault == "failure":
             member.is_always_failing = not member.is_always_failing
         elif fault in ("crash", "power loss") and self.random.random() < 0.3:
@@ -116,7 +143,9 @@ class Model:
             if self.random.random() < fault_probability:
                 self.inject_fault()
             if self.supervisors:
-                next(self.random.choice(list(self.supervisors.values())))
+                name = self.random.choice(list(self.supervisors))
+                if not self.members[name].is_node_paused:
+                    next(self.supervisors[name])
             positions = sorted(
                 member.position
                 for member in self.members.values()
@@ -135,12 +164,27 @@ class Model:
                 self.start_node(name)
         self.run_until_election(self.random.choice([30, 100, 400]), fault_probability=0.1)
 
+    def run_node_faults(self):
+        """Nodes stop answering while their etcd runs, and no member with the entry can vote."""
+        self.faults = ["exit", "failure", "start", "power loss", "node pause", "silence"]
+        for name, member in self.members.items():
+            member.is_paused = member.position >= CONFIRMED_POSITION
+            member.is_always_failing = self.random.random() < 0.3
+            self.start_node(name)
+        for _ in range(8):
+            self.run_until_election(100, fault_probability=self.random.choice([0.02, 0.1]))
+            for member in self.members.values():
+                member.is_node_paused, member.is_node_silent = False, self.random.random() < 0.2
+        for member in self.members.values():
+            member.is_node_paused = member.is_node_silent = False
 
+
+@pytest.mark.parametrize("run_faults", [Model.run_faults, Model.run_node_faults])
 @pytest.mark.parametrize("member_count", [3, 4, 5])
-def test_first_leader_has_the_confirmed_entry_and_is_elected(member_count):
+def test_first_leader_has_the_confirmed_entry_and_is_elected(member_count, run_faults):
     for seed in SEEDS:
         model = Model(seed, member_count)
-        model.run_faults()
+        run_faults(model)
         # The faults end, except that the etcd of one member may fail for good.
         failing = model.random.choice([None, *model.members.values()])
         for name, member in model.members.items():
@@ -157,19 +201,51 @@ def test_first_leader_has_the_confirmed_entry_and_is_elected(member_count):
         assert model.leader_position >= CONFIRMED_POSITION, seed
 
 
+@pytest.mark.parametrize("member_count", [3, 4, 5])
+def test_leader_is_elected_after_the_suspect_member_is_lost(member_count):
+    for seed in SEEDS[:500]:
+        model = Model(seed, member_count)
+        model.run_node_faults()
+        for name, member in model.members.items():
+            member.is_paused = member.is_always_failing = False
+            if member.phase == "down":
+                model.start_node(name)
+        name, member = next(iter(model.members.items()))
+        member.phase = "down"
+        del model.supervisors[name]
+        if member_count == 3:
+            # The others cannot tell it from a silent node, so it needs an empty data directory.
+            member.phase, member.can_vote = "waiting", False
+        model.run_until_election(5000)
+        assert model.leader_position is not None, seed
+        assert model.leader_position >= CONFIRMED_POSITION, seed
+
+
+def is_entry_lost(model):
+    model.run_node_faults()
+    return (model.leader_position or CONFIRMED_POSITION) < CONFIRMED_POSITION
+
+
 def test_model_loses_the_entry_without_the_second_check():
-    positions = set()
+    assert any(is_entry_lost(Model(seed, 3, check_count=1)) for seed in SEEDS)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_model_loses_the_entry_unless_the_peers_copy_the_suspicion(member_count):
+    models = (Model(seed, member_count, should_copy_suspicion=False) for seed in SEEDS)
+    assert any(is_entry_lost(model) for model in models)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_suspect_member_waits_for_lagging_members_of_release_0_6(member_count):
     for seed in SEEDS:
-        model = Model(seed, 3, check_count=1)
-        model.run_faults()
-        positions.add(model.leader_position)
-    assert min(positions - {None}) < CONFIRMED_POSITION
+        model = Model(seed, member_count)
+        for member in list(model.members.values())[model.quorum_size :]:
+            member.is_of_release_0_6 = True
+        assert not is_entry_lost(model), seed
 
 
-@pytest.mark.parametrize(
-    "is_node_paused",
-    [False, pytest.param(True, marks=mark_known_bug("silent-suspect-member-votes"))],
-)
+@pytest.mark.parametrize("is_node_paused", [False, True])
 def test_lagging_member_waits_while_a_suspect_member_runs(is_node_paused):
     model = Model(0, 3)
     model.members = {
@@ -186,8 +262,18 @@ def test_lagging_member_waits_while_a_suspect_member_runs(is_node_paused):
     model.members["holder"].is_paused = False
     model.run_until_election(300)
     assert model.leader_position is not None
-    with expect_bug():
-        assert model.leader_position >= CONFIRMED_POSITION
+    assert model.leader_position >= CONFIRMED_POSITION
+
+
+@pytest.mark.parametrize(("absent_count", "expected"), [(0, ["b", "d"]), (1, ["b", "c", "d"])])
+def test_failed_member_keeps_its_priority_while_a_voter_is_absent(absent_count, expected):
+    statuses = {
+        "a": StartStatus(False, is_log_suspect=True, log_position=(1, 4)),
+        "b": StartStatus(True, log_position=CONFIRMED_POSITION),
+        "c": StartStatus(False, has_failed=True, log_position=CONFIRMED_POSITION),
+        "d": StartStatus(True, log_position=(1, 3)),
+    }
+    assert list_preferred_voters("a", statuses, absent_count) == expected
 
 
 def test_member_that_cannot_vote_precedes_no_other():
