@@ -543,6 +543,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [leaving-aggregator-drops-only-copy](bugs/leaving-aggregator-drops-only-copy.md): After SIGTERM, an etcd error made an aggregator exit with the only copy of a checkpoint
 - [leaving-aggregator-trusts-stale-holders](bugs/leaving-aggregator-trusts-stale-holders.md): During an etcd outage, a leaving aggregator relied on a holder that had crashed
 - [less-noise-loses-common-words](bugs/less-noise-loses-common-words.md): With less noise, a heavy-hitters query lost common words
+- [listed-coordinator-restarts-all-members](bugs/listed-coordinator-restarts-all-members.md): One member's pause restarted every etcd while a fourth coordinator was listed
 - [listing-ends-at-emptied-directories](bugs/listing-ends-at-emptied-directories.md): A bucket's listing omitted objects after a large deletion
 - [litert-example-scores-different-data](bugs/litert-example-scores-different-data.md): The LiteRT example scored an evaluation's two models on different text
 - [locale-crossing-group-size-loses-history](bugs/locale-crossing-group-size-loses-history.md): A locale whose reports jump between under 10 and 20 or more has no reference

@@ -286,8 +286,10 @@ class Witness:
             self._merge_message(reply)
             if self._is_listed(reply) and not self._is_of_other_cluster(reply):
                 replies[name] = reply
-                member_count = len(self._config.coordinators)
-                self.streams.record_reply(name, reply.run_id, time.monotonic(), member_count)
+                voter_names = set(self._config.coordinators)
+                if self.voters:
+                    voter_names &= set(self.voters.names)
+                self.streams.record_reply(name, reply.run_id, time.monotonic(), voter_names)
 
         peers = [item for item in self._config.coordinators.items() if item[0] != self._config.name]
         await asyncio.gather(*(exchange_with_peer(name, url) for name, url in peers))

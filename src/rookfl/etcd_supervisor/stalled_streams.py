@@ -4,6 +4,8 @@ etcd 3.5 keeps a stream through a partition. TCP then resends only after about t
 duration, and until then two followers cannot exchange votes. A restart of either ends that.
 """
 
+from collections.abc import Set
+
 # After a shorter partition, TCP resends within about 6 s.
 _MIN_ISOLATION_SECONDS = 10.0
 
@@ -23,13 +25,19 @@ class StreamMonitor:
         self._silent_names.clear()
         self.has_stalled_stream = False
 
-    def record_reply(self, name: str, run_id: str | None, now: float, member_count: int) -> None:
+    def record_reply(
+        self, name: str, run_id: str | None, now: float, voter_names: Set[str]
+    ) -> None:
+        """A coordinator that is listed but is no voter has no part in a majority."""
+        reply_times = {
+            peer: reply[0] for peer, reply in self._last_replies.items() if peer in voter_names
+        }
         silent_names = {
             peer
-            for peer, (reply_time, _) in self._last_replies.items()
+            for peer, reply_time in reply_times.items()
             if now - reply_time > _MIN_ISOLATION_SECONDS
         }
-        if len(self._last_replies) - len(silent_names) < member_count // 2:
+        if len(reply_times) - len(silent_names) < len(voter_names) // 2:
             self._silent_names |= silent_names
         if name in self._silent_names:
             self._silent_names.remove(name)

@@ -30,21 +30,45 @@ def test_streams_are_stalled_after_an_isolation_from_a_running_etcd(
         for name in peer_names:
             if not (name in silent_names and 0 < now < silent_seconds):
                 run_id = "second" if now and name in restarted_names else "first"
-                monitor.record_reply(name, run_id, now, len(peer_names) + 1)
+                monitor.record_reply(name, run_id, now, {"own", *peer_names})
         assert monitor.has_stalled_stream == (is_stalled and now >= silent_seconds)
     monitor.reset_streams()
     assert not monitor.has_stalled_stream
+
+
+async def backdate_replies(group, index, peer_indices):
+    """Make the last replies of these peers to member `index` precede a long partition."""
+    replies = group.members[index]._witness.streams._last_replies
+    names = [group.configs[peer_index].name for peer_index in peer_indices]
+    await wait_until(lambda: replies.keys() >= set(names))
+    for name in names:
+        reply_time, run_id = replies[name]
+        replies[name] = reply_time - 2 * stalled_streams._MIN_ISOLATION_SECONDS, run_id
+
+
+async def assert_etcd_keeps_running(group, index):
+    process = group.find_etcd_process(index)
+    for _ in range(3):
+        await group.wait_for_reports(index)
+        assert group.find_etcd_process(index) == process
+
+
+async def test_listed_coordinator_that_is_no_voter_does_not_isolate_a_member(create_group):
+    group = await create_group(4, should_start=False)
+    added_config = group.configs[3]
+    group.remove_last_coordinator()
+    await group.start_members(0, 1, 2)
+    group.configs[0].coordinators.update(added_config.coordinators)
+    await group.wait_for_reports(0)
+    await backdate_replies(group, 0, [2])
+    await assert_etcd_keeps_running(group, 0)
 
 
 async def test_isolated_member_restarts_its_etcd_and_keeps_its_data(create_group):
     group = await create_group()
     await group.wait_for_reports(2)
     member_id, process = await group.get_member_id(2), group.find_etcd_process(2)
-    # The last replies that member 2 has received are from before a partition.
-    replies = group.members[2]._witness.streams._last_replies
-    await wait_until(lambda: len(replies) == 2)
-    for name, (reply_time, run_id) in replies.items():
-        replies[name] = reply_time - 2 * stalled_streams._MIN_ISOLATION_SECONDS, run_id
+    await backdate_replies(group, 2, [0, 1])
 
     await wait_until(lambda: group.find_etcd_process(2) not in (None, process))
     await group.wait_for_voters(2)
