@@ -332,19 +332,20 @@ class EtcdMember:
                     self._report_log_position(),
                     self._track_voters(),
                 )
-                tasks = [process, *map(group.create_task, steps)]
+                stall = group.create_task(self._wait_for_stalled_stream())
+                tasks = [process, stall, *map(group.create_task, steps)]
                 # A witness that was unreachable at the start can still show that the disk is old.
                 while not (
                     process.done()
                     or witness.is_disk_behind
                     or self._is_resigning
                     or self._rejoin_reason
-                    or witness.streams.has_stalled_stream
+                    or stall.done()
                     or not witness.is_writable
                     or lock.holder.returncode is not None
                 ):
                     await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
-                if witness.streams.has_stalled_stream:
+                if stall.done():
                     _logger.info("etcd restarts to reconnect to its peers after a partition")
                 for task in tasks:
                     task.cancel()
@@ -398,6 +399,21 @@ class EtcdMember:
                 self._log_retry(f"etcd member is not a voter yet: {error}")
         self.is_voting = True
         _logger.info("etcd member is a voter")
+
+    async def _wait_for_stalled_stream(self) -> None:
+        """Return once etcd needs a restart, and enough coordinators answer for its next start."""
+        witness = self._witness
+        while True:
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+            if not witness.streams.has_stalled_stream:
+                continue
+            with contextlib.suppress(MembershipError, OSError):
+                peers = await self._consult_majority()
+                # If a witness is absent, TCP ends the stall long before that witness may return.
+                witness.streams.has_stalled_stream = False
+                if self._is_start_ordered(peers) or not await witness.is_disk_unchanged():
+                    self._check_witness_count(peers, _CHANGED_DISK_REASON)
+                return
 
     async def _compare_data(self) -> None:
         await wait_for_divergence(self._session, self._member, self._find_peer_urls)

@@ -1,8 +1,11 @@
 """After a long partition, only an isolated member restarts its etcd."""
 
+import errno
+
 import pytest
 
 from rookfl.etcd_supervisor import stalled_streams
+from rookfl.etcd_supervisor.host_counter import HostCounter
 from rookfl.etcd_supervisor.stalled_streams import StreamMonitor
 from tests.integration.etcd_supervisor import member_group
 from tests.integration.etcd_supervisor.member_group import wait_until
@@ -64,7 +67,28 @@ async def test_listed_coordinator_that_is_no_voter_does_not_isolate_a_member(cre
     await assert_etcd_keeps_running(group, 0)
 
 
-async def test_isolated_member_restarts_its_etcd_and_keeps_its_data(create_group):
+def refuse_host_counter(*_):
+    raise OSError(errno.EROFS, "Read-only file system")
+
+
+async def test_isolated_member_keeps_its_etcd_if_a_start_would_lack_a_witness(
+    create_group, monkeypatch
+):
+    monkeypatch.setattr(HostCounter, "write_value", refuse_host_counter)
+    group = await create_group()
+    await group.wait_for_reports(0)
+    await group.kill_members(2)
+    await backdate_replies(group, 0, [1, 2])
+    await assert_etcd_keeps_running(group, 0)
+    await group.write_key(0)
+
+
+@pytest.mark.parametrize("has_host_counter", [True, False])
+async def test_isolated_member_restarts_its_etcd_and_keeps_its_data(
+    create_group, monkeypatch, has_host_counter
+):
+    if not has_host_counter:
+        monkeypatch.setattr(HostCounter, "write_value", refuse_host_counter)
     group = await create_group()
     await group.wait_for_reports(2)
     member_id, process = await group.get_member_id(2), group.find_etcd_process(2)
