@@ -687,6 +687,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [resource-limit-wipes-intact-member](bugs/resource-limit-wipes-intact-member.md): A limit on memory or file size wipes an intact etcd member
 - [restart-forgets-confirmed-loss](bugs/restart-forgets-confirmed-loss.md): A coordinator that restarts during an outage stays unready if a blob is lost everywhere
 - [restart-hides-sleeping-devices-from-gate](bugs/restart-hides-sleeping-devices-from-gate.md): An aggregator's restart hides sleeping devices from a gate
+- [restart-needs-listed-majority](bugs/restart-needs-listed-majority.md): A pause stopped the cluster while a dead coordinator's replacement was listed
 - [restart-without-host-counter-stops-cluster](bugs/restart-without-host-counter-stops-cluster.md): A healed partition stopped two coordinators whose `/dev/shm` was read-only
 - [restarted-etcd-votes-without-priority](bugs/restarted-etcd-votes-without-priority.md): A reverted member loses a confirmed write if the lagging member's etcd has exited once
 - [restore-commits-lost-uploads](bugs/restore-commits-lost-uploads.md): A restore succeeded although its uploads were lost meanwhile

@@ -56,15 +56,29 @@ async def assert_etcd_keeps_running(group, index):
         assert group.find_etcd_process(index) == process
 
 
-async def test_listed_coordinator_that_is_no_voter_does_not_isolate_a_member(create_group):
+async def create_group_with_listed_coordinator(create_group):
+    """Member 0 lists a fourth coordinator that has never started."""
     group = await create_group(4, should_start=False)
     added_config = group.configs[3]
     group.remove_last_coordinator()
     await group.start_members(0, 1, 2)
     group.configs[0].coordinators.update(added_config.coordinators)
     await group.wait_for_reports(0)
+    return group
+
+
+async def test_listed_coordinator_that_is_no_voter_does_not_isolate_a_member(create_group):
+    group = await create_group_with_listed_coordinator(create_group)
     await backdate_replies(group, 0, [2])
     await assert_etcd_keeps_running(group, 0)
+
+
+async def test_isolated_member_keeps_its_etcd_if_no_listed_majority_answers(create_group):
+    group = await create_group_with_listed_coordinator(create_group)
+    await group.kill_members(2)
+    await backdate_replies(group, 0, [1, 2])
+    await assert_etcd_keeps_running(group, 0)
+    await group.write_key(0)
 
 
 def refuse_host_counter(*_):
