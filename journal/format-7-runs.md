@@ -35,15 +35,15 @@ PEFT, Flower, a private job's guard, and restores of secure or private jobs were
 
 ## Generated cases
 
-[The table](format-7-generality.tsv) has **113 of the 130 cases** of `benchmarks.generality.regression`, in one run of 180 rounds each. All ran at commit 1538b071. The optimizer and the clipping of plain jobs have not changed since.
-The order alternated between families, models and seeds. To finish, give `regression` the names that the table lacks. A case takes about 7 core-minutes.
+[The table](format-7-generality.tsv) has **all 130 cases** of `benchmarks.generality.regression`, in one run of 180 rounds each. All ran at commit 1538b071. The optimizer and the clipping of plain jobs have not changed since.
+A case takes about 7 core-minutes.
 `format_6` is the latest of [that format's runs](format-6-runs.md), most of which predate deead80c, and `centralized` is training on the pooled text.
 
 | Points | Mean | Cases beyond the limit |
 |---|---|---|
 | Change against d4def0b | +0.08 | Over 0.5 worse: 6173 `scale-0-bigram` -0.67 |
-| Change against format 6 | +0.01 | Over 0.5 worse: 8821 `pretrained-3-transformer` -2.85, 6173 `pretrained-0-lora` -0.57 |
-| Gap to centralized training | 0.48 | Over 3: 8821 `pretrained-3-transformer` 4.03, 8821 `tiers-0-lstm` 3.18 |
+| Change against format 6 | +0.00 | Over 0.5 worse: 8821 `pretrained-3-transformer` -2.85, 6173 `pretrained-0-lora` -0.57 |
+| Gap to centralized training | 0.46 | Over 3: 8821 `pretrained-3-transformer` 4.03, 8821 `tiers-0-lstm` 3.18 |
 
 - `scale-0-bigram` is [a known loss](bugs/two-generated-cases-lost-accuracy.md) of format 6, and is 0.11 behind centralized training. `tiers-0-lstm` is [the deep model](bugs/deep-model-misses-accuracy-limit.md).
 - `pretrained-3-transformer` repeats [the early false alarm](bugs/fine-tuned-transformer-lost-accuracy.md) with its cohorts, which no rule without a guess has avoided.
