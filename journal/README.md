@@ -246,6 +246,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): Devices that train with Adam reach less accuracy
 - [lost-sum-blocks-private-fleet](bugs/lost-sum-blocks-private-fleet.md): A lost sum blocks a secure private job whose fleet is within one cohort of its minimum
 - [moving-variance-omits-differences-between-devices](bugs/moving-variance-omits-differences-between-devices.md): A moving variance omits the differences between devices
+- [outdated-suspicion-blocks-restart](bugs/outdated-suspicion-blocks-restart.md): An outdated copy of a suspicion keeps two healthy coordinators from a quorum
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [portfolio-collapses-under-overload](bugs/portfolio-collapses-under-overload.md): The whole portfolio slows down too much after a region's loss
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays

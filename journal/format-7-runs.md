@@ -19,7 +19,7 @@ Each tester had the code, the promises and the known bugs, and showed every find
 The six testers of changes found 39 bugs, and the three of unchanged code 17. A test that fails without its fix shows only that the reported case is gone.
 The key holders' retention of sums was read but not run, and the limit on tensors was neither.
 
-Three testers of the speed work and of the next fixes found 8 bugs. Six more then tested the faster system:
+Three testers of the speed work and of the next fixes found 8 bugs. Seven more then tested the faster system:
 
 | Scope | Finds | What passed |
 |---|---|---|
@@ -29,8 +29,9 @@ Three testers of the speed work and of the next fixes found 8 bugs. Six more the
 | The fixes of starts, failover and receipts | 3, of which 1 was a loss and 2 were regressions | 43 faults, and 26 iterations of reversals and power losses |
 | The fixes of models, gates and key holders | 5, all regressions | An upgrade, pooled gates, and three lost disks of key holders |
 | The fixes of voters and of stalled Raft streams | 3, all regressions | Five coordinators shrunk to three and grown to four, with power losses |
+| The copied suspicion | 1 regression | 38 iterations of power losses and reversals, and an upgrade |
 
-So 10 of the 11 finds in fresh fixes were caused by those fixes. The last fixes of Keras layer names, of the unreachable replica and of the supervisor have had no tester.
+So 11 of the 12 finds in the fixed code were regressions. The last fixes of Keras layer names and of the unreachable replica have had no tester.
 PEFT, Flower, a private job's guard, and restores of secure or private jobs were not run.
 
 ## Generated cases
@@ -55,6 +56,7 @@ So no arithmetic was changed for these cases.
 
 - The reference optimizer's rule for vectors follows the manual, but its author had read the product's code. Two tests of closed forms check that rule without the reference.
 - The `partition_clients` fault did not reproduce the bugs for which it was added. Their own tests do.
+- Of the two fault scenarios in `test_start_order.py`, only `run_node_faults` is shown to find a planted loss.
 - The state machine of backups runs 2 seeds of 25 random steps.
 - Three tests that a tester had judged weaker are strict again, except that today's first step has looser bounds than the deleted rule had. The timing bounds of the closing tests are wider since rounds [fail only at their deadline](closing-from-arrivals.md).
 - A reviewer (a model) read the 30 test files that the speed work changed, and judged three weaker. They were tightened again.

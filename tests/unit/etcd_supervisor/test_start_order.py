@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.etcd_supervisor.start_order import StartStatus, has_suspect_voter, list_preferred_voters
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 CONFIRMED_POSITION = 1, 5
 SEEDS = range(1500)
@@ -263,6 +264,23 @@ def test_lagging_member_waits_while_a_suspect_member_runs(is_node_paused):
     model.run_until_election(300)
     assert model.leader_position is not None
     assert model.leader_position >= CONFIRMED_POSITION
+
+
+@pytest.mark.parametrize(
+    "has_outdated_copy",
+    [False, pytest.param(True, marks=mark_known_bug("outdated-suspicion-blocks-restart"))],
+)
+def test_member_starts_beside_a_peer_whose_suspicion_has_ended(has_outdated_copy):
+    model = Model(0, 3)
+    model.members = {
+        "recovered": Member(CONFIRMED_POSITION, is_log_suspect=False, phase="running"),
+        "stopped": Member(CONFIRMED_POSITION, is_log_suspect=False),
+        "returning": Member((1, 3), is_log_suspect=False, has_suspect_peer=has_outdated_copy),
+    }
+    model.start_node("returning")
+    model.run_until_election(300)
+    with expect_bug():
+        assert model.leader_position == CONFIRMED_POSITION
 
 
 @pytest.mark.parametrize(("absent_count", "expected"), [(0, ["b", "d"]), (1, ["b", "c", "d"])])
